@@ -1,10 +1,13 @@
 package org.harbinger.index.search;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
@@ -90,6 +93,29 @@ record Parts(List<ShardPart> all) {
             all.forEach(part -> SpareRows.giveBack(part.rows()));
         }
         return merged;
+    }
+
+    /** The rows of parts that are not current whose sensors a current part has, each by its {@link #copyName}. */
+    Set<String> staleCopies() {
+        if (complete()) {
+            return Set.of();
+        }
+        Set<String> current = new HashSet<>();
+        for (ShardPart part : currentOnly().all) {
+            IntStream.range(0, part.rows().size()).mapToObj(part.rows()::id).forEach(current::add);
+        }
+        return all.stream()
+                .filter(part -> part.standing() != ShardPart.Standing.CURRENT)
+                .map(ShardPart::rows)
+                .flatMap(rows -> IntStream.range(0, rows.size())
+                        .filter(row -> current.contains(rows.id(row)))
+                        .mapToObj(row -> copyName(rows, row)))
+                .collect(Collectors.toSet());
+    }
+
+    /** Names a sensor at one place. It is no id, since it has a control character. */
+    static String copyName(Rows rows, int row) {
+        return rows.id(row) + "\t" + Cells.of(rows.lat(row), rows.lon(row));
     }
 
     /** The ids that may be in two parts: frozen at a source, or arrived during a round that took so long. */

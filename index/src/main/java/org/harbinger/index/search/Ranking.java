@@ -88,7 +88,7 @@ final class Ranking {
     }
 
     private Round round(Consumer<List<ShardPart>> then) {
-        return new Round(gathering, query.limit(), this::best, then);
+        return new Round(gathering, query.limit(), current -> best(current, Set.of()), then);
     }
 
     private Query narrowed(Area.Circle circle, Rows found) {
@@ -100,12 +100,12 @@ final class Ranking {
     }
 
     private Rows best(List<ShardPart> parts) {
-        Rows all = new Parts(parts).rows();
-        return parts.size() == 1 ? all : best(all);
+        Parts found = new Parts(parts);
+        return parts.size() == 1 ? found.rows() : best(found.rows(), found.staleCopies());
     }
 
     /** The first {@code limit} rows by rank, each id once. */
-    private Rows best(Rows all) {
+    private Rows best(Rows all, Set<String> staleCopies) {
         boolean byDistance = query.area() instanceof Area.Circle;
         Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
@@ -113,6 +113,7 @@ final class Ranking {
         Set<String> seen = new HashSet<>();
         Rows rows = new Rows(Math.min(all.size(), query.limit()));
         IntStream.range(0, all.size())
+                .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))
                 .boxed()
                 .sorted(rank)
                 .filter(row -> seen.add(all.id(row)))
