@@ -9,7 +9,8 @@ on their way between two others, a count was 405 of 400, and the totals of a lon
 
 **Test.** Two cases of `StuckShardTest`, which failed with the figures above. Another tester had meanwhile counted up to 2,636 of 1,500 on five real servers, two of them dead. With the fix, that script's 122 counts were exact.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script on five real servers with two killed: all 125 incomplete counts amid moves were exact. In two more runs, two servers were paused amid loads that moved 12,000 sensors, also into and out of the shards that stuck.
+All 18 incomplete listings had each row once, and a total to match. Counts were 327 and 618 too high until the servers came back, and 4,352 once just after the pause; that fits the cost below, but was not traced to sensors.
 
 **Cost.** One more look, for an incomplete answer amid moves. If a shard fails that look, `missing` is the whole area.
 A count can still be too high by sensors that a replica which is not current holds at their old places. Those are inside `missing`.

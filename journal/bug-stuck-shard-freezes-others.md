@@ -9,6 +9,7 @@ After 25 s a search at the old place of one of the five still listed it. Such a 
 
 **Test.** `StuckShardTest.theOtherMovesAreFinishedForTheirWriter` failed without the fix. A tester had meanwhile seen 50 and 135 sensors stay at both places on real servers. With the fix, that script found none after 10 s.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script on five real servers with two killed. Ten seconds after the refused load, the sound places counted 1,406 of their 1,406 sensors.
+In two more runs, two servers were paused amid loads that moved 12,000 sensors, and 31 loads were refused. Once the loads had ended no sensor was at two sound places, and when the servers came back all 12,000 were listed once.
 
 **Cost.** More and smaller commands after a load that was given up. A sensor on its way to a stuck shard still waits for that.

@@ -149,6 +149,32 @@ class RevocationTest {
         assertThat(replies).doesNotContain("arrived later");
     }
 
+    /** Its socket is seldom seen empty, so a write may have come with one that is hundreds ahead of it. */
+    @Test
+    void shouldNotRefuseTheWritesOfALoneClientThatKeepsItsPipelineFull() throws IOException {
+        int writes = 500;
+        int unanswered = 100;
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setTcpNoDelay(true);
+            BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+            for (int n = 0; n < writes + unanswered; n++) {
+                if (n >= unanswered) {
+                    assertThat(in.lines()
+                                    .dropWhile(line -> !line.startsWith("{"))
+                                    .findFirst()
+                                    .orElseThrow())
+                            .doesNotContain("arrived later");
+                }
+                if (n < writes) {
+                    String sensor =
+                            "{\"kind\":\"bike-dock\",\"gateway\":\"g\",\"lat\":1,\"lon\":1,\"name\":\"" + n + "\"}";
+                    socket.getOutputStream()
+                            .write(raw("PUT /v1/sensors/full" + n % 150, sensor).getBytes(UTF_8));
+                }
+            }
+        }
+    }
+
     @Test
     void shouldNotServeByTheMapThatItStartsWith() throws IOException {
         String secret = operator("PUT", "/v1/keys/old", QUOTA).path("secret").asString();

@@ -3,6 +3,7 @@ package org.harbinger.index.calls;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +67,16 @@ public final class RequestArrival {
         return earliestNanos != latestNanos;
     }
 
-    /** The time that all of this request's writes are stamped with. The first call chooses it. */
-    public synchronized long stampMillis(LongSupplier choose) {
+    /**
+     * The time that all of this request's writes are stamped with. The first call chooses it.
+     *
+     * @param millisAt turns a time of the monotonic clock into one of the stamps'
+     */
+    public synchronized long stampMillis(LongSupplier choose, LongUnaryOperator millisAt) {
         if (stampMillis == null) {
             stampMillis = choose.getAsLong();
             if (pipeline != null && isUncertain()) {
-                pipeline.add(stampMillis);
+                pipeline.add(stampMillis, millisAt.applyAsLong(earliestNanos));
             }
         }
         return stampMillis;

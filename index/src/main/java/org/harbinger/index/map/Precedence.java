@@ -72,7 +72,7 @@ public final class Precedence {
     public WriteStamp stampOf(RequestArrival arrival) {
         return WriteStamp.newBuilder()
                 .setServer(rpc.self())
-                .setArrivedMs(arrival.stampMillis(() -> chooseMillis(arrival)))
+                .setArrivedMs(arrival.stampMillis(() -> chooseMillis(arrival), this::millisAt))
                 .build();
     }
 
