@@ -11,8 +11,8 @@ Nor may a page run past the total that it states, as the second of three first p
 
 **Test.** Five new cases of `EveryRowCountsTest.onlyDifferentRecordsMakeUpAListing` fail without the fix. The tester's script passes on a real server.
 
-**Checked.** A tester, on a real server, found that it [refused whole files](bug-whole-pages-called-two-listings.md).
+**Checked.** A tester ran the report's script on a real server with 1bc00374, and all 15 files came out right. Of ten more that hold every page, seven that aa481e6 loads [were refused](bug-whole-pages-called-two-listings.md), twice each.
 
 **What remains.** Pages with no numbers, offsets or numbered links still pass if their records fit whole listings exactly. See [lookalike-files](bug-lookalike-files.md).
 
-**Cost.** Joined pages of a listing that goes by cursors, and says `page: 1` on each, need `--allow-partial`. So may the shuffled pages of two listings with one total.
+**Cost.** Joined pages of a listing that goes by cursors, says `page: 1` on each and ends with a full one, need `--allow-partial`. So may the shuffled pages of two listings with one total.

@@ -10,6 +10,6 @@
 
 **Test.** "leaves a silent server for the one in use" in `client.test.js` fails without the fix. In one run each of the tester's script on three real servers, at 30, 200 and 500 searches a second, none of 13,140 failed.
 
-**Checked.** A tester, on real servers, found it [incomplete](bug-js-waiting-searches-stay-on-paused.md).
+**Checked.** A tester ran the report's script on three real servers with 1bc00374, and none of 3,600 searches failed. Searches that were [already waiting for a reading](bug-js-waiting-searches-stay-on-paused.md) at the pause still failed: 153 and 151 of 1,200, with `confidence=1` and devices that take 3 s. The Java client failed none of those, and nor did this one with no pause.
 
 **Cost.** The searches that a paused server held come to the next one together.
