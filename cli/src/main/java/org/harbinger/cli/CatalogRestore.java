@@ -171,7 +171,7 @@ final class CatalogRestore {
     private void restoreGateways(boolean oldClusterStopped) {
         List<Gateway> added = lacking(saved.gateways(), present.gateways(), Gateway::id);
         put(added);
-        if (oldClusterStopped) {
+        if (oldClusterStopped && !isOwn()) {
             return;
         }
         Set<String> ran = running();
@@ -192,9 +192,11 @@ final class CatalogRestore {
         }
     }
 
-    /** Resumes the gateways that ran in the backup. Every budget must have been counted as spent first. */
+    /** Resumes the gateways that ran in another cluster's backup. Every budget must have been counted as spent first. */
     void takeOver() {
-        setPaused(running(), false);
+        if (!isOwn()) {
+            setPaused(running(), false);
+        }
     }
 
     private Set<String> running() {

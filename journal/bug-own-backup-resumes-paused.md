@@ -1,0 +1,15 @@
+# A restore resumed a gateway that the operator had paused
+
+**How it showed.** Reading the code, and then on a real server. A gateway was paused after a backup. Restoring that into the same cluster with `--old-cluster-stopped`, as a script may always do, resumed it without a word. It was never released.
+
+**Cause.** The option resumed every gateway that ran in the backup, whoever had paused it.
+
+**Fix.** The option does nothing for a cluster's own backup, as the manual has it. Gateways that the cluster lacks are added as they were, and the paused ones are named.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `RestoreAccessTest.aClustersOwnBackupResumesNoGatewayThatTheOperatorPaused` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** None. For another cluster's backup the option still resumes all that ran in it, since the command cannot tell who paused them. Every backup counts as another's in a cluster that 0.1.0 created.
