@@ -17,6 +17,6 @@ without its second part alone. Two more cases show that a later step and a later
 
 The tester's script, run again on five real servers, left all six shards undated in 2 rounds of 2.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the same script on five real servers. All six shards were undated in both rounds with wakers 8 s late, and in the round with none. No other order of waking was tried.
 
 **Cost.** A field in the servers' question about the time, and one scan of a shard's dates by each new leader. After such a loss, a shard that holds only older dates, as from a backup, loses them at its next change of leader.

@@ -10,6 +10,6 @@
 
 Both of the tester's scripts passed when run again.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the first script again on a real server. None of 40 closed or silent docks was predicted after an import and a restore, and all 20 good ones were. The storm was not tried again.
 
 **Cost.** Such a sensor that was out of service is unchecked, where a restore alone would keep that word. One miss is enough to drop a sensor's last readings.

@@ -12,6 +12,7 @@ A built-in kind that has no sensors and no model here is deleted to make way for
 
 The tester's script passed when run again, less its step that deleted the kind by hand.
 
-**Checked.** Not yet.
+**Checked.** A tester put eight kinds again on a real server, five with another family, and restored an earlier backup twice. All 40 sensors came back, and answers were complete.
+A kind with the same family and another unit got its old readings back, so 68 °F was predicted as 68 °C.
 
 **Cost.** None.

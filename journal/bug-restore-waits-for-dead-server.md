@@ -8,6 +8,7 @@
 
 **Test.** `RestoreTest.shouldFinishBesideASilentServerThatIsNotYetTakenForDead` fails without the fix. `shouldGiveNoCompleteAnswerFromAServerThatTheRestoresStartDidNotWaitFor` fails with the short wait alone.
 
-**Checked.** Not yet.
+**Checked.** A tester restored on three real servers with `dead_after_s=600`, once with one cut off and once with one paused through the start. Both finished, and none of that server's 1,671 answers was complete but short.
+With only the link between two servers cut, the start failed after 36 s through one of them, in 2 runs of 2. In the run that went on, answers stayed incomplete after the link was mended.
 
 **Cost.** One more entry in each shard's log, if a server is silent.

@@ -9,6 +9,6 @@ A step back of 25 ms on either made it go by the wrong one, an hour ahead.
 
 **Test.** Both cases of `SuspendWithWrongClockTest.shouldKeepItThereThroughASmallStepBack` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester ran three real servers, one an hour ahead, and killed a right one. After each of six steps of 25 ms to 1.5 s on the two that were left, five of them back, both dated a new reading rightly and kept an older one's age.
 
 **Cost.** While no majority answers, a suspend that a step back hides to within 2 s now counts as one that the wall clock did not show. The guarantees assume that it shows.
