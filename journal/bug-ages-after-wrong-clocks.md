@@ -29,8 +29,7 @@ Both now take the agreed time. `WrongClockAtStartTest` failed before that for a 
 - A clock that was ahead by less than the time until a right one first leads the shard leaves no trace. Nor does a start behind, by less than the age of the newest reading. The stored data and the clocks are then the same as after a shorter stop.
 - A step back that hides only part of a suspend gives the same clocks as a shorter suspend. The guarantees assume that the wall clock shows the lost time.
 
-An uploaded model that an earlier release took from the future still passes for new when its date comes, if its sensor is never read. So does one that a server took while its clock was ahead. Dropping it would let a clock that is behind spoil acknowledged models.
-Marking it, as [a restore now does](bug-restore-forgets-the-storm.md), would not, but has not been tried. `MisdatedEvidenceTest.shouldNotTakeAModelFromTheFutureForNewWhenItsDateComes` is expected to fail.
+An uploaded model that ends in the future [is marked](bug-future-model-comes-due.md), and not dropped.
 
 **Test.** `MisdatedEvidenceTest`: each of its first seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.
 

@@ -15,7 +15,7 @@ Their old steps remain as new cases: a dated word leaves the reading standing, a
 
 **Its twin.** Another tester saw a report that a gateway had kept through a restart undo a later "out of service", in 12 of 12 docks. A report now counts from the earliest time at which it can have been made.
 
-**Test.** `ServiceOrderTest` and `StoredOutOfServiceTest.shouldNotLetAnAnswerOverruleALaterReading` fail without the fix.
+**Test.** `ServiceOrderTest` and `StoredOutOfServiceTest.shouldNotLetAnAnswerOverruleALaterReading` fail without the fix. The three scripts that showed these faults now give right answers on a real server.
 
 **Checked.** An independent check reviewed the changed test, found it weaker for words of unknown age, and broke the fix with them on a real server. The gateway gives such a word an age of ten years, which was taken for its date, so 5 of 5 docks that were out of service matched at 0.9995.
 An age of a year or more now counts as unknown, and is never passed over. `shouldMatchNothingAfterAnAnswerOfUnknownAge` failed before that.

@@ -9,7 +9,7 @@ A history that ends over a minute after the probe began, or that is marked as ou
 
 **What failed first.** The first attempt passed.
 
-**Test.** Two cases of `HistoryAndSampleTest` fail without the fix.
+**Test.** Two cases of `HistoryAndSampleTest` fail without the fix. In the tester's script all 5 gauges now stay rejected.
 
 **Checked.** Not yet.
 

@@ -12,9 +12,11 @@ Keeping the forgotten reading's date would need no time in the entry. But it wou
 **What failed first.** The first attempt passed.
 
 **Test.** `StoredSampleAfterMoveTest` fails without the time, and without its being carried, for a move and for a change of kind.
+The tester's script leaves all 5 gauges unchecked. Its control needed a pause of 2 s, since a sample dated in whole seconds can seem to come before the move.
 
 **Checked.** Not yet.
 
 **What is left.** A backup does not hold the time, and a forced recovery drops it. If one of those comes between a move and the device's next sample, within the hour, the old sample is taken.
+And each move is measured from the last place, so many moves of under 10 m carry a reading any distance. That was read from the code, and no fix was tried.
 
 **Cost.** A sensor whose place is corrected by over 10 m is unchecked until its device samples again. Two more fields.

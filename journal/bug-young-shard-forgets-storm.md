@@ -1,16 +1,51 @@
-# A young shard can forget a storm (open)
+# A shard could forget a storm
 
 **How it showed.** A tester found it, on one real server with no fault. 300 air monitors had imported histories, and had never been read. All rose 7.5-fold, and 100 or more were read, some twice within seconds.
-In 3 of 18 kinds, a complete answer still rejected 178 to 200 of the rest, many at under 1%. Such a shard also marks nobody in [a backup](bug-restore-forgets-the-storm.md). Older shards and 0.1.0 were not tried.
+In 3 of 18 kinds, a complete answer still rejected 178 to 200 of the rest, many at under 1%. Such a shard also marks nobody in [a backup](bug-restore-forgets-the-storm.md).
 
-**Cause.** There are two, and only the first is confirmed.
+Older shards did it too. A rig, not kept, read a third of 150 or 300 monitors three times each, with a jitter of 3%. It varied the shard's age, the levels, the storm and the pace, with 20 orders of reading for each. We printed the best course after every reading.
 
-1. A shard learns from its first readings whether its sensors move on a straight or a logarithmic scale, and a change clears every district's moves. A storm's second readings make that change, and they show no move themselves.
-2. The move is lost without such a change too. Probably the straight scale takes those readings' larger swings for further moves.
+**Causes and fixes.** The guess that second readings pass for further moves was only the start of it.
 
-**What was tried.** The scale was not let change for an hour after a move that most of a district had made. Of the test's 20 orders of reading, 17 forgot the storm before that, and 8 after; cached forecasts may have hidden more.
-It was not kept, since it changes what replicas learn, and its effect on a whole day's quality had not been measured.
+| Cause | Fix |
+|---|---|
+| A change between the straight and the logarithmic scale cleared every move, and a storm's readings can make that change. | Each move is converted, at the value that its district's middle sensor has in calm. |
+| "Those turns were one slope" began again with no memory of how far they had gone. Second readings showed a pace of nothing, and the whole move shrank with it. | The new course is as sure of the whole distance as the old one. |
+| "That step was the start of a slope" could replace a rise of 130 by the slope of one sensor's jitter. | The slope must go further than the step. |
+| Jitter taught the front's timing, which all of a course's moves share. It drifted by minutes, until the storm had not yet come, or had come before the others' last readings. | A sensor that has moved teaches timing only by a reading that spans 0.3 of the largest move. |
+| Where the front was thought to come late, a suggested slope was divided by a time near or under zero. | It is divided by at least the real time. |
 
-Not tried: carrying the moves over to the new scale, and taking the first scale from the uploaded models, which would leave nothing to change.
+Log entries from before are learnt by their old rules (`LearningRules`). Over 20 simulated storms, those gave the same bytes as the old code.
 
-**Test.** `YoungShardStormTest`, expected to fail.
+**What failed first.**
+
+- Putting off the change of scale: 8 of 20 orders still failed.
+- One factor for all of a course's moves, which halved the storm when a doubtful move followed it.
+- Learning timing from large changes alone, which cost slow fronts too many reads.
+- `StormTest`'s limit of 800 sentinel reads for air. That count is nearly a lottery: the old code exceeded 800 in 17 of 80 storms, with a mean of 558. Much of it went on refuting a neighbour's slope that was really a step. A slope is now news only at 90%, which gives 5 of 80, and 378.
+
+**Test.** `YoungShardStormTest` and `SecondReadingsTest`; each of the five fixes, taken out alone, fails a case. The rig lost 1,365 of 5,120 storms before, and 4 after, on new orders. The tester's script rejected nobody in 20 kinds.
+
+**Checked.** Not yet.
+
+**Cost.** Each figure is from one run of `stress` on one server, with these kinds alone, before and after. A whole day of docks gave the same report.
+
+| Scenario | Kind | Contacts | Missed, % | False, % | Calibration |
+|---|---|---|---|---|---|
+| `harborline-day`, seed 12 | Air | 4.44, 4.35 | 0.46, 0.46 | 0.49, 0.50 | 0.003, 0.005 |
+| | Rivers | 4.85, 4.86 | 0.16, 0.17 | 0.18, 0.18 | 0.009, 0.011 |
+| `day-flood`, seed 12 | Air | 11.07, 11.46 | 1.34, 1.34 | 1.37, 1.37 | 0.003, 0.003 |
+| | Rivers | 5.97, 5.70 | 0.44, 0.46 | 0.10, 0.10 | 0.011, 0.010 |
+| `storm-fifth`, seed 13 | Air | 8.78, 8.76 | 0.31, 0.29 | 0.51, 0.54 | 0.015, 0.014 |
+| | Docks | 8.55, 9.04 | 2.07, 2.12 | 1.48, 1.49 | 0.008, 0.014 |
+| | Rivers | 9.64, 9.69 | 0.52, 0.73 | 0.42, 0.51 | 0.015, 0.015 |
+| Means of its seeds 21 to 23 | Rivers | 10.42, 10.47 | 0.52, 0.49 | 0.39, 0.39 | 0.017, 0.015 |
+
+On the first three, the same gates failed before and after: `slices` and `abstaining` in the flood, and `abstaining` in the storm. When a storm moves only every third sensor, it draws a quarter of the sentinel reads, and 17% of those sensors are on the wrong side where 13% were, though no more are sure.
+
+## Still open: a storm whose readings jitter by a tenth
+
+With readings that differ by 10% within seconds, some thirty times what their history allows, the rig lost 900 of 1,280 storms before, and still loses 55, some only for a few readings. `SecondReadingsTest.norIfReadingsJitterByATenth` is expected to fail.
+
+We tried allowing a moved sensor a jitter of 2% of its move, with timing taught only by readings that span half of it. That left 7. But it made ordinary storms worse: over four seeds of `storm-fifth`, rivers' missed matches went from 0.55% to 0.77%, and their calibration from 0.015 to 0.025, which failed its gate on seed 13. It was not kept.
+Refusing to smooth a course whose first step is most of it left 46.

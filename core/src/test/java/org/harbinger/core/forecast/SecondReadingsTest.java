@@ -12,6 +12,7 @@ import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All monitors rise, and some are read three times each. Those readings jitter, and show no move after the first. */
 class SecondReadingsTest {
@@ -20,6 +21,7 @@ class SecondReadingsTest {
 
     private final Town town = new Town(Kind.AIR_MONITOR, MONITORS);
     private final double[] levels = new Random(1).doubles(MONITORS, 16, 24).toArray();
+    private double jitter = 0.03;
 
     @ParameterizedTest
     @CsvSource({
@@ -35,6 +37,14 @@ class SecondReadingsTest {
 
         assertThat(ordersThatForget(factor, chosen, gapMillis, LearningRules.CURRENT))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "in some orders the jitter undoes the move", withExceptions = AssertionError.class)
+    void norIfReadingsJitterByATenth() {
+        jitter = 0.1;
+
+        theUnreadAreNotRejected(2, 3, 50, 100);
     }
 
     @Test
@@ -99,7 +109,7 @@ class SecondReadingsTest {
             for (int read = 0; read < 3 * chosen && !forgetful.contains(seed); read++) {
                 int slot = order.get(read % chosen);
                 town.now += gapMillis;
-                double value = factor * levels[slot] * Math.exp(0.03 * random.nextGaussian());
+                double value = factor * levels[slot] * Math.exp(jitter * random.nextGaussian());
                 town.forecaster.learn(slot, value, town.now, rules);
                 if (read >= chosen && rejected(order.subList(chosen, MONITORS), factor) > MONITORS / 10) {
                     forgetful.add(seed);
