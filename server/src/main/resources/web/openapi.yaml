@@ -453,7 +453,9 @@ paths:
     post:
       tags: [Cluster]
       summary: End the restore
-      description: Answers stay incomplete if sensors that a recovery lost are still missing.
+      description: Answers stay incomplete if sensors that a recovery lost are still missing, or if another backup's restore is unfinished.
+      parameters:
+        - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RestoreEndInput"}}}
@@ -465,12 +467,17 @@ paths:
       tags: [Cluster]
       summary: Say that a restore is under way
       description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already.
+      parameters:
+        - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Cluster]
       summary: Abandon the restore, and any sensors that a recovery lost
+      description: With `backup`, only that backup's restore is given up.
+      parameters:
+        - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -664,6 +671,14 @@ components:
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
         misses: {type: integer, description: "Unanswered contacts in a row"}
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
+        liabilities:
+          type: object
+          description: Only if its arms have left it with any. A restore keeps them.
+          properties:
+            arm_budget: {type: integer, description: "The greater budget for which an arm that it may still hold was made, or 0"}
+            abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
+            offender: {type: boolean, description: "It has broken an arm, and gets no other"}
+            debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
         model_outdated: {type: boolean, description: "Only if true: its neighbours have shown a move since its last reading, which its model lacks. Once restored, it is unchecked until it is read."}
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}

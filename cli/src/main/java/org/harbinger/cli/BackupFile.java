@@ -12,6 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -107,11 +109,24 @@ final class BackupFile {
         });
     }
 
-    /** Hands {@code file}'s sensors to {@code batches}, and gives its first line. Damage may show only at the end. */
-    static Head read(Path file, Consumer<Lines> batches) throws IOException {
+    /** A name that follows from {@code file}'s bytes. */
+    static String nameOf(Path file) throws IOException {
+        requireFile(file);
+        try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+            long bytes = in.transferTo(OutputStream.nullOutputStream());
+            return bytes + "-" + Long.toHexString(in.getChecksum().getValue());
+        }
+    }
+
+    private static void requireFile(Path file) throws IOException {
         if (!Files.isRegularFile(file)) {
             throw new IOException("there is no file " + file);
         }
+    }
+
+    /** Hands {@code file}'s sensors to {@code batches}, and gives its first line. Damage may show only at the end. */
+    static Head read(Path file, Consumer<Lines> batches) throws IOException {
+        requireFile(file);
         try (BufferedReader lines = new BufferedReader(new InputStreamReader(
                 new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), StandardCharsets.UTF_8))) {
             String first = lines.readLine();

@@ -62,7 +62,7 @@ final class RestoreCommand implements Runnable {
         Refusal.require(abandon == (file == null), "FILE", "or --abandon is needed, and not both");
         if (abandon) {
             System.out.println(
-                    cluster.asOperator(operator -> mark(operator, "DELETE"))
+                    cluster.asOperator(operator -> mark(operator, "DELETE", ""))
                             ? "The restore is abandoned. Answers no longer say that sensors are missing."
                             : "No restore was under way.");
             return;
@@ -76,7 +76,8 @@ final class RestoreCommand implements Runnable {
 
     /** Gives the number of sensors added. The file is read through once first, so a damaged one changes nothing. */
     static long restore(Operator operator, Path file, boolean oldClusterStopped) {
-        boolean resumed = mark(operator, "PUT");
+        String ofFile = queryFor(file);
+        mark(operator, "PUT", ofFile);
         AtomicLong highestSeq = new AtomicLong();
         Arrivals arrivals = new Arrivals();
         Set<String> gateways = new HashSet<>();
@@ -100,9 +101,7 @@ final class RestoreCommand implements Runnable {
                     }));
             pipeline.finish();
         } catch (IOException | CompletionException e) {
-            if (!resumed) {
-                mark(operator, "DELETE");
-            }
+            mark(operator, "DELETE", ofFile);
             throw new IllegalArgumentException(
                     e instanceof IOException ? e.getMessage() : file + " is not a backup", e);
         }
@@ -117,7 +116,9 @@ final class RestoreCommand implements Runnable {
         arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file);
         JsonNode missing = operator.call(
-                        "POST", CURRENT + "/end", Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch()))
+                        "POST",
+                        CURRENT + "/end" + ofFile,
+                        Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch()))
                 .join()
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
@@ -129,8 +130,20 @@ final class RestoreCommand implements Runnable {
     }
 
     /** Says whether a restore was under way before. */
-    private static boolean mark(Operator operator, String method) {
-        return operator.call(method, CURRENT, null).join().path("existed").asBoolean();
+    private static boolean mark(Operator operator, String method, String query) {
+        return operator.call(method, CURRENT + query, null)
+                .join()
+                .path("existed")
+                .asBoolean();
+    }
+
+    /** Names the backup, so that the restore of another cannot end this one's. */
+    private static String queryFor(Path file) {
+        try {
+            return "?backup=" + BackupFile.nameOf(file);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     private static long restoreSensors(Operator operator, Path file) {

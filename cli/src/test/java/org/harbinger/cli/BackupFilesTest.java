@@ -18,12 +18,14 @@ import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.Operator;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.RestoreBasis;
+import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -94,6 +96,62 @@ class BackupFilesTest {
                     .filteredOn(Gateway::paused)
                     .extracting(Gateway::id)
                     .containsExactly("g");
+        }
+    }
+
+    @Test
+    void oneBackupsRestoreDoesNotEndAnothers() throws IOException {
+        Path small = folder.resolve("small.jsonl.gz");
+        Path large = folder.resolve("large.jsonl.gz");
+        Path damaged = Files.writeString(folder.resolve("damaged.jsonl.gz"), "no backup");
+        try (OneServer old = withASensor("old", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            BackupCommand.save(old.operator, small);
+            old.operator
+                    .putSensor(Sensor.of("d2", "bike-dock", "g", 51.5, -0.12))
+                    .join();
+            BackupCommand.save(old.operator, large);
+            assertThatThrownBy(() -> RestoreCommand.restore(spare.operator, damaged))
+                    .hasMessageContaining("damaged");
+            assertThat(Wholeness.basisOf(spare.operator).incomplete()).isFalse();
+            // The first step of the large one's restore.
+            spare.operator
+                    .call("PUT", "/v1/restores/current?backup=" + BackupFile.nameOf(large), null)
+                    .join();
+
+            assertThatThrownBy(() -> RestoreCommand.restore(spare.operator, damaged))
+                    .hasMessageContaining("damaged");
+            assertThatThrownBy(() -> RestoreCommand.restore(spare.operator, small))
+                    .hasMessageContaining("another backup");
+            assertThat(Wholeness.basisOf(spare.operator).incomplete()).isTrue();
+
+            assertThat(RestoreCommand.restore(spare.operator, large)).isOne();
+            assertThat(Wholeness.basisOf(spare.operator).incomplete()).isFalse();
+        }
+    }
+
+    @Test
+    void whatArmsHaveLeftASensorWithGoesThroughABackup() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
+            Liabilities owed = new Liabilities(30, 1, true, 20_000);
+            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed);
+            BackupFile.write(
+                    file,
+                    BackupCommand.catalogOf(server.operator),
+                    List.of(BackupFile.Lines.of(List.of(state))).iterator());
+            RestoreCommand.restore(server.operator, file);
+
+            Path again = folder.resolve("again.jsonl.gz");
+            BackupCommand.save(server.operator, again);
+            RestoreCommand.restore(spare.operator, again);
+
+            assertThat(spare.operator.sensor("d1").join().liabilities()).isNull();
+            Liabilities kept = spare.operator.sensor("d2").join().liabilities();
+            assertThat(kept).isEqualTo(new Liabilities(30, 1, true, kept.debtSeconds()));
+            assertThat(kept.debtSeconds()).isGreaterThan(19_000);
         }
     }
 

@@ -18,6 +18,8 @@ import org.harbinger.index.directory.BackedUp;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -33,6 +35,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
     private final TestCluster cluster = new TestCluster(5, 1);
     private final Map<String, Dock> docks = new LinkedHashMap<>();
     private Listener listener;
+    private boolean keepsReports = true;
     private Runnable meanwhile = () -> {};
 
     private final class Dock {
@@ -111,7 +114,32 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         assertBudgetsAreKept();
     }
 
+    /** The later backup is taken once the probes that were to end the arms have been sent, and some lost. */
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 300"})
+    void shouldKeepThemThroughARestoreOfAllThatABackupHas(boolean reports, int backupAfterSeconds) {
+        addDocks(6, 12, newsMillis -> newsMillis > 1);
+        keepsReports = reports;
+        meanwhile = () -> {
+            cluster.runSeconds(backupAfterSeconds);
+            restoreIntoANewCluster(cluster.listAll().stream()
+                    .map(one ->
+                            new BackedUp(one.sensor(), one.reading(), 0, false, one.model(), false, one.liabilities()))
+                    .toList());
+        };
+
+        lowerBudgets(Duration.ZERO);
+
+        assertBudgetsAreKept();
+    }
+
     private void restoreIntoANewCluster() {
+        restoreIntoANewCluster(docks.values().stream()
+                .map(dock -> new BackedUp(dock.with(dock.budget), null, 0, false, ByteString.EMPTY))
+                .toList());
+    }
+
+    private void restoreIntoANewCluster(List<BackedUp> backup) {
         cluster.machine("s0").crash();
         cluster.machine("s0").disk().wipe();
         cluster.start("s0");
@@ -120,10 +148,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
-        cluster.await(cluster.admin()
-                .restoreSensors(docks.values().stream()
-                        .map(dock -> new BackedUp(dock.with(dock.budget), null, 0, false, ByteString.EMPTY))
-                        .toList()));
+        cluster.await(cluster.admin().restoreSensors(backup));
         cluster.await(cluster.admin().markRestore(false));
     }
 
@@ -187,7 +212,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         }
         cluster.await(cluster.registry()
                 .putAll(docks.values().stream()
-                        .map(dock -> dock.with(dock.budget))
+                        .map(dock -> dock.with(dock.budget).withReports(keepsReports))
                         .toList()));
         for (Dock dock : docks.values()) {
             dock.contactMillis.clear();

@@ -104,7 +104,8 @@ class RestoreInAStormTest {
     /** The steps of {@code harbinger restore}. */
     private void restore() {
         List<BackedUp> backup = old.listAll().stream()
-                .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model(), one.modelOutdated()))
+                .map(one -> new BackedUp(
+                        one.sensor(), one.reading(), 0, false, one.model(), one.modelOutdated(), one.liabilities()))
                 .toList();
         heir.sim.runFor(
                 Duration.ofNanos(old.sim.nowNanos() - heir.sim.nowNanos()).plusSeconds(10));

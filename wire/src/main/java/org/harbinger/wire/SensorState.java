@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.time.Instant;
 import java.util.List;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Sensor;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param answeredOutOfService whether it has said so itself since its last reading
  * @param model null unless it was asked for
  * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
+ * @param liabilities null if it has none
  */
 public record SensorState(
         @JsonUnwrapped Sensor sensor,
@@ -27,7 +29,8 @@ public record SensorState(
         boolean answeredOutOfService,
         long modelVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Liabilities liabilities) {
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,17 @@ class BodiesTest {
     void whatIsReadCanBeSentBack() {
         Sensor sensor = new Sensor("a\"b", "bike-dock", "g", -37.814, 144.963, "Café", 20, 6, true);
         SensorState state = new SensorState(
-                sensor, 3, new SensorState.LastReading(5, 88, Instant.EPOCH), 2, 0, false, false, 1, null, true);
+                sensor,
+                3,
+                new SensorState.LastReading(5, 88, Instant.EPOCH),
+                2,
+                0,
+                false,
+                false,
+                1,
+                null,
+                true,
+                new Liabilities(30, 1, true, 900));
         Gateway gateway = new Gateway("g", "127.0.0.1:1", 2.5, true);
 
         assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))

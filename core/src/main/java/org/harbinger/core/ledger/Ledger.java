@@ -45,7 +45,7 @@ public final class Ledger {
     }
 
     /** The moment that keeps the next charge out of every hour that has begun. No past contact needs a greater debt. */
-    static long afterQuietHour(long nowMillis) {
+    public static long afterQuietHour(long nowMillis) {
         return nowMillis + WINDOW_MILLIS + EARLY_MILLIS;
     }
 

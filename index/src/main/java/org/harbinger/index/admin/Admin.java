@@ -95,16 +95,29 @@ public interface Admin {
      * Begins a restore, during which no answer is complete and new gateways start paused; or abandons it, and with it
      * whatever a recovery found missing. Gives whether answers were incomplete before.
      */
-    CompletableFuture<Boolean> markRestore(boolean underWay);
+    default CompletableFuture<Boolean> markRestore(boolean underWay) {
+        return markRestore(underWay, "");
+    }
+
+    /**
+     * The same for one backup, unless its name is empty. Only that backup's end finishes its restore, and giving it up leaves
+     * other restores and missing sensors as they are.
+     */
+    CompletableFuture<Boolean> markRestore(boolean underWay, String backup);
 
     /**
      * Ends a restore whose backup has been loaded. Gives lines about the sensors that a recovery lost and that are still
-     * missing; if there are any, answers stay incomplete.
+     * missing, and other backups that are unfinished; if there are any, answers stay incomplete.
      *
      * @param ownBackup whether it is of this cluster, and so makes up for lost sensors that nothing names
      * @param epoch the map's when the restore began. A recovery since may have lost what was loaded, so the call is refused.
      */
-    CompletableFuture<List<String>> endRestore(boolean ownBackup, long epoch);
+    CompletableFuture<List<String>> endRestore(String backup, boolean ownBackup, long epoch);
+
+    /** The same, for a backup without a name. */
+    default CompletableFuture<List<String>> endRestore(boolean ownBackup, long epoch) {
+        return endRestore("", ownBackup, epoch);
+    }
 
     /** The same, for a restore that no recovery can have overlapped. */
     default CompletableFuture<List<String>> endRestore(boolean ownBackup) {

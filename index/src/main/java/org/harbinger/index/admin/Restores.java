@@ -1,6 +1,9 @@
 package org.harbinger.index.admin;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Gateway;
@@ -16,13 +19,20 @@ import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.SharedGateways;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.ClusterEntryOrBuilder;
 import org.harbinger.index.map.wire.Loss;
+import org.harbinger.index.map.wire.Repairs;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.runtime.Host;
 
 /** The state of a restore in the map, from its start to its end. {@link Admin} describes each step. */
 record Restores(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
+    private static final String UNNAMED = "";
+    private static final String OTHERS_UNFINISHED =
+            "The restore of another backup has not finished, so no answer is complete."
+                    + " Unless it is running, run it again, or go on without the rest with: harbinger restore --abandon";
+
     /** Two clusters would each spend a sensor's whole budget, and cancel each other's arms. */
     static List<Gateway> asAdded(List<Gateway> gateways, Topology seen) {
         boolean pauses = seen.cluster().getRepairs().getPausesNewGateways();
@@ -33,10 +43,12 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                 .toList();
     }
 
-    CompletableFuture<Boolean> mark(boolean underWay) {
+    CompletableFuture<Boolean> mark(boolean underWay, String backup) {
         return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
                 .thenCompose(_ -> patience.retry(map::refresh))
-                .thenCompose(before -> edit(patience, cluster -> underWay ? begun(cluster, before) : ended(cluster))
+                .thenCompose(before -> edit(
+                                patience,
+                                cluster -> underWay ? begun(cluster, before, backup) : givenUp(cluster, backup))
                         .thenCompose(saved -> underWay ? announceStart(saved) : announcer.announce(saved))
                         .thenApply(_ -> before.cluster().getRestoring())));
     }
@@ -62,7 +74,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                         .thenCompose(_ -> announcer.announce(raised)));
     }
 
-    CompletableFuture<List<String>> end(boolean ownBackup, long epoch) {
+    CompletableFuture<List<String>> end(String backup, boolean ownBackup, long epoch) {
         return announcer
                 .outliveCounts()
                 .thenCompose(_ -> patience().retry(map::refresh))
@@ -71,32 +83,39 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                     return (loss.getSensors() == 0
                                     ? CompletableFuture.completedFuture(List.<String>of())
                                     : directory.reconciler().missing(loss.getSinceEpoch()))
-                            .thenCompose(missing -> end(epoch, loss, missing, loss.getUnnamed() && !ownBackup));
+                            .thenCompose(missing -> end(backup, epoch, loss, missing, loss.getUnnamed() && !ownBackup));
                 });
     }
 
-    private CompletableFuture<List<String>> end(long epoch, Loss loss, List<String> missing, boolean unnamed) {
+    private CompletableFuture<List<String>> end(
+            String backup, long epoch, Loss loss, List<String> missing, boolean unnamed) {
         Loss left = RecoveryReport.naming(loss, missing).setUnnamed(unnamed).build();
         boolean whole = missing.isEmpty() && !unnamed;
         return map.serve(patience -> edit(patience, cluster -> {
                     if (cluster.getEpoch() != epoch) {
                         throw new Refusal(Refusal.Code.CONFLICT, "a recovery has come between; run the restore again");
                     }
-                    boolean abandoned = !cluster.getRepairs().hasLoss();
-                    ended(cluster);
-                    if (!whole && !abandoned) {
-                        cluster.setRestoring(true).getRepairsBuilder().setLoss(left);
+                    if (whole) {
+                        cluster.getRepairsBuilder().clearLoss();
+                    } else if (cluster.getRepairs().hasLoss()) {
+                        cluster.getRepairsBuilder().setLoss(left);
                     }
-                    return cluster;
+                    return without(cluster, List.of(backup, UNNAMED));
                 }))
-                .thenCompose(announcer::announce)
-                .thenApply(_ -> whole
-                        ? List.of()
-                        : List.of(
+                .thenCompose(saved -> announcer.announce(saved).thenApply(_ -> {
+                    List<String> lines = new ArrayList<>();
+                    if (!whole) {
+                        lines.add(
                                 missing.isEmpty()
                                         ? "This backup is not known to be of this cluster, so sensors may still be missing."
-                                        : RecoveryReport.named("These sensors are still missing", missing),
-                                RecoveryReport.describe(left) + " " + RecoveryReport.WAY_ON));
+                                        : RecoveryReport.named("These sensors are still missing", missing));
+                        lines.add(RecoveryReport.describe(left) + " " + RecoveryReport.WAY_ON);
+                    }
+                    if (!unfinished(saved.cluster()).isEmpty()) {
+                        lines.add(OTHERS_UNFINISHED);
+                    }
+                    return lines;
+                }));
     }
 
     /** A shard that is being split passes the command over. */
@@ -126,15 +145,44 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
         });
     }
 
-    private static ClusterEntry.Builder begun(ClusterEntry.Builder cluster, Topology seen) {
-        cluster.getRepairsBuilder().setPausesNewGateways(true);
+    private static ClusterEntry.Builder begun(ClusterEntry.Builder cluster, Topology seen, String backup) {
+        Set<String> backups = unfinished(cluster);
+        backups.add(backup);
+        withUnfinished(cluster, backups);
         SharedGateways.note(seen.gateways().stream().filter(Gateway::paused).toList(), cluster);
-        return cluster.setRestoring(true);
+        return cluster;
     }
 
-    private static ClusterEntry.Builder ended(ClusterEntry.Builder cluster) {
-        cluster.getRepairsBuilder().clearPausesNewGateways().clearLoss();
-        return cluster.setRestoring(false);
+    private static ClusterEntry.Builder givenUp(ClusterEntry.Builder cluster, String backup) {
+        if (!backup.equals(UNNAMED)) {
+            return without(cluster, List.of(backup));
+        }
+        cluster.getRepairsBuilder().clearLoss();
+        return withUnfinished(cluster, Set.of());
+    }
+
+    private static ClusterEntry.Builder without(ClusterEntry.Builder cluster, List<String> ended) {
+        Set<String> backups = unfinished(cluster);
+        ended.forEach(backups::remove);
+        return withUnfinished(cluster, backups);
+    }
+
+    /** Older data names no backups, and that of 0.1.0 shows a restore only by {@code restoring}. */
+    private static Set<String> unfinished(ClusterEntryOrBuilder cluster) {
+        Repairs repairs = cluster.getRepairs();
+        Set<String> backups = new TreeSet<>(repairs.getUnfinishedBackupsList());
+        if (backups.isEmpty() && (repairs.getPausesNewGateways() || (cluster.getRestoring() && !repairs.hasLoss()))) {
+            backups.add(UNNAMED);
+        }
+        return backups;
+    }
+
+    private static ClusterEntry.Builder withUnfinished(ClusterEntry.Builder cluster, Set<String> backups) {
+        Repairs.Builder repairs = cluster.getRepairsBuilder()
+                .clearUnfinishedBackups()
+                .addAllUnfinishedBackups(backups)
+                .setPausesNewGateways(!backups.isEmpty());
+        return cluster.setRestoring(!backups.isEmpty() || repairs.hasLoss());
     }
 
     private Patience patience() {

@@ -2,6 +2,7 @@ package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Terms;
@@ -25,18 +26,19 @@ public record BackedUp(
         int misses,
         boolean answeredOutOfService,
         ByteString model,
-        boolean modelOutdated) {
-    /** One whose neighbours were calm. */
+        boolean modelOutdated,
+        Liabilities liabilities) {
+    /** One whose neighbours were calm, and that has no liabilities. */
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
-        this(sensor, reading, misses, answeredOutOfService, model, false);
+        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE);
     }
 
     /** This, or only its registration if its kind has been put again with another family since. */
     BackedUp asOf(Kind kind) {
         return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
                 ? this
-                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY);
+                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
     }
 
     /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */
@@ -67,6 +69,7 @@ public record BackedUp(
                 .setModelOutdated(modelOutdated)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());
+        LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()
                     .setValue(reading.value())

@@ -9,6 +9,7 @@ import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Registration;
@@ -73,6 +74,7 @@ final class Registrations {
                 state.getAnsweredOut(),
                 state.getModelVersion(),
                 state.getModel(),
-                state.getModelOutdated());
+                state.getModelOutdated(),
+                LostLedgers.liabilitiesOf(held));
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
@@ -63,7 +64,8 @@ public interface Registry {
             boolean answeredOutOfService,
             long modelVersion,
             ByteString model,
-            boolean modelOutdated) {}
+            boolean modelOutdated,
+            Liabilities liabilities) {}
 
     /**
      * How far the charges against an id's budget have got.

@@ -1,12 +1,15 @@
 package org.harbinger.index.shard;
 
 import java.util.stream.IntStream;
+import org.harbinger.api.Liabilities;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.Reporting;
 
 /**
  * What is assumed of a sensor whose recent past is not known: it has spent its budget, it may hold an arm, and clients
@@ -37,6 +40,38 @@ public final class LostLedgers {
                 .setDebtMs(Math.max(known.getDebtMs(), debtMillis(sensor.getReadsPerHour(), sensor.getReports())));
         carried.getReportingBuilder().setMayHoldArm(true).clearArm();
         return carried;
+    }
+
+    /** What is known of {@code sensor}, and would not be {@link #assumed}. */
+    public static Liabilities liabilitiesOf(Registration sensor) {
+        Reporting reporting = sensor.getCarried().getReporting();
+        ArmOrigin origin = reporting.getOrigin();
+        boolean lowered =
+                origin.getGateway().equals(sensor.getGateway()) && origin.getBudget() > sensor.getReadsPerHour();
+        long debtMillis = sensor.getCarried().getDebtMs();
+        return new Liabilities(
+                lowered ? origin.getBudget() : 0,
+                reporting.getAbandonedArms(),
+                reporting.getOffender(),
+                debtMillis > debtMillis(sensor.getReadsPerHour(), sensor.getReports())
+                        ? Math.clamp(Math.ceilDiv(debtMillis, 1_000), 0, Liabilities.MAX_DEBT_SECONDS)
+                        : 0);
+    }
+
+    /** An arm for a greater budget may have been probed since the backup, and each such probe can cost a quiet hour. */
+    public static void add(Liabilities saved, Carried.Builder carried, Registration sensor) {
+        Reporting.Builder reporting = carried.getReportingBuilder();
+        reporting
+                .setAbandonedArms(Math.max(reporting.getAbandonedArms(), saved.abandonedArms()))
+                .setOffender(sensor.getReports() && (reporting.getOffender() || saved.offender()));
+        long debtMillis = Math.max(carried.getDebtMs(), 1_000L * saved.debtSeconds());
+        if (saved.armBudget() > sensor.getReadsPerHour()) {
+            debtMillis = Math.max(debtMillis, Ledger.afterQuietHour(0));
+            if (!reporting.hasOrigin()) {
+                reporting.getOriginBuilder().setGateway(sensor.getGateway()).setBudget(saved.armBudget());
+            }
+        }
+        carried.setDebtMs(debtMillis);
     }
 
     static void distrust(ShardState state, Distrust command) {

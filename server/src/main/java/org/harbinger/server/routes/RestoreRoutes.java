@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Liabilities;
+import org.harbinger.api.Names;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.admin.Admin;
@@ -28,14 +30,15 @@ final class RestoreRoutes {
 
     List<Route> routes() {
         return List.of(
-                Route.of("PUT /v1/restores/current", OPERATOR, this::begin),
-                Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false)),
+                Route.of("PUT /v1/restores/current", OPERATOR, this::begin).taking("backup"),
+                Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false))
+                        .taking("backup"),
                 Route.of(
                         "GET /v1/restores/basis",
                         OPERATOR,
                         _ -> basis(admin.currentTopology().join())),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
-                Route.of("POST /v1/restores/current/end", OPERATOR, this::end),
+                Route.of("POST /v1/restores/current/end", OPERATOR, this::end).taking("backup"),
                 Route.of(
                                 "POST /v1/restores/current/sensors",
                                 OPERATOR,
@@ -50,14 +53,25 @@ final class RestoreRoutes {
     }
 
     private Map<String, Boolean> mark(Request request, boolean underWay) {
-        return Map.of("existed", request.write(() -> admin.markRestore(underWay)));
+        String backup = backupOf(request);
+        return Map.of("existed", request.write(() -> admin.markRestore(underWay, backup)));
+    }
+
+    private static String backupOf(Request request) {
+        String backup = request.parameters().optional("backup");
+        if (backup == null) {
+            return "";
+        }
+        Names.requireId("backup", backup);
+        return backup;
     }
 
     private Map<String, List<String>> end(Request request) {
         Fields fields = request.fields().allowOnly(List.of("own_backup", "epoch"));
         boolean own = fields.flag("own_backup", false);
         long epoch = fields.has("epoch") ? fields.wholeNumber("epoch") : 0;
-        return Map.of("missing", request.write(() -> admin.endRestore(own, epoch)));
+        String backup = backupOf(request);
+        return Map.of("missing", request.write(() -> admin.endRestore(backup, own, epoch)));
     }
 
     private static RestoreBasis basis(Topology map) {
@@ -95,6 +109,15 @@ final class RestoreRoutes {
                 misses,
                 fields.flag("answered_out_of_service", false),
                 fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY,
-                fields.flag("model_outdated", false));
+                fields.flag("model_outdated", false),
+                fields.has("liabilities") ? liabilities(fields.object("liabilities")) : Liabilities.NONE);
+    }
+
+    private static Liabilities liabilities(Fields fields) {
+        return new Liabilities(
+                fields.integer("arm_budget", 0),
+                fields.integer("abandoned_arms", 0),
+                fields.flag("offender", false),
+                fields.integer("debt_s", 0));
     }
 }

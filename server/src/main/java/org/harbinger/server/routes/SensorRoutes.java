@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reading;
@@ -223,6 +224,7 @@ public final class SensorRoutes {
                 found.answeredOutOfService(),
                 found.modelVersion(),
                 withModel ? found.model().toByteArray() : null,
-                found.modelOutdated());
+                found.modelOutdated(),
+                found.liabilities().equals(Liabilities.NONE) ? null : found.liabilities());
     }
 }

@@ -1,0 +1,21 @@
+package org.harbinger.api;
+
+/**
+ * What a sensor's arms have left it with, beyond what is assumed of any sensor whose past is lost. A backup keeps it.
+ *
+ * @param armBudget the greater budget for which an arm that it may still hold was made, or 0
+ * @param abandonedArms how many of its arms could not be cancelled
+ * @param offender whether it has broken an arm, and so gets no other
+ * @param debtSeconds how long until its budget is whole again, if it has had to pay for an arm; otherwise 0
+ */
+public record Liabilities(int armBudget, int abandonedArms, boolean offender, int debtSeconds) {
+    public static final int MAX_DEBT_SECONDS = 86_400;
+    public static final Liabilities NONE = new Liabilities(0, 0, false, 0);
+
+    public Liabilities {
+        Refusal.require(armBudget >= 0 && armBudget <= Sensor.MAX_READS_PER_HOUR, "arm_budget", "must be from 0 to 30");
+        Refusal.require(
+                abandonedArms >= 0 && abandonedArms <= 1_000_000, "abandoned_arms", "must be from 0 to 1000000");
+        Refusal.require(debtSeconds >= 0 && debtSeconds <= MAX_DEBT_SECONDS, "debt_s", "must be from 0 to 86400");
+    }
+}
