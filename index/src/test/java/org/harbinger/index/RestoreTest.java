@@ -3,6 +3,8 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +148,30 @@ class RestoreTest {
             Answer answer = cluster.demand(before.sensor());
             assertThat(answer.rows().label(0)).isEqualTo(Label.UNCHECKED);
         }
+    }
+
+    /** Some leave their shard before it has spent its budgets, and reach the next one after that has. */
+    @Test
+    void shouldSpendTheBudgetsOfSensorsThatMoveMeanwhile() {
+        TestCluster cluster = new TestCluster(7, 3);
+        List<Sensor> docks = cluster.register(60);
+        cluster.settle();
+
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (Sensor dock : docks) {
+            calls.add(cluster.registry()
+                    .put(Sensor.of(dock.id(), "parking-bay", dock.gateway(), dock.lat(), dock.lon())));
+            if (calls.size() == 30) {
+                calls.add(cluster.admin().beginRestore(0));
+            }
+            cluster.sim.runFor(Duration.ofMillis(1));
+        }
+        calls.forEach(cluster::await);
+
+        assertThat(cluster.listAll())
+                .extracting(Registered::readsLeft)
+                .hasSize(60)
+                .containsOnly(0);
     }
 
     @Test

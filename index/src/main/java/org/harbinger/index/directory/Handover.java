@@ -272,7 +272,7 @@ final class Handover {
                             ? LostLedgers.assumed(left, registration.build()).build()
                             : left);
         }
-        return registration.build();
+        return registration.setHeedsFloor(frozen != null || !row.hasHome()).build();
     }
 
     /**

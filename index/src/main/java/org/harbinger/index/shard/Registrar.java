@@ -177,7 +177,7 @@ final class Registrar {
     }
 
     private void spendIfShared(Registration row) {
-        if (row.getWasShared()) {
+        if (row.getWasShared() || (row.getHeedsFloor() && row.getCarried().getLastSeq() < state.time.getSeqFloor())) {
             LostLedgers.spend(state, table.slotOf(row.getId()), change);
         }
     }
