@@ -9,6 +9,8 @@ A program that names no backup, as for 0.1.0, works as before.
 
 **Test.** `BackupFilesTest.oneBackupsRestoreDoesNotEndAnothers` fails if an end clears the whole list.
 
+The tester's script passed when run again.
+
 **Checked.** Not yet.
 
 **Cost.** One more pass over the file. A restore exits with 1 while another backup's is unfinished, so after giving up on one file for another, run `restore --abandon`.

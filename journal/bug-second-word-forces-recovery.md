@@ -14,4 +14,7 @@ A cluster that 0.1.0 created is the exception until its first recovery, since th
 
 **Checked.** Not yet.
 
+**A gap in it (overlapping-words-force-recovery).** A tester sent 5 and 38 such commands at once to real servers, and a recovery began in 2 rounds of 5. One had looked after another's word was taken, and before the map had elected.
+The looks are now taken again in that case too. `PowerCutTest.shouldForceNothingWhenManyGiveTheWordAtOnce` failed before that.
+
 **Cost.** Some 5 s more for a command that meets the map's election. The plain command no longer compares the directory with the shards of a sound cluster that 0.2.0 created.

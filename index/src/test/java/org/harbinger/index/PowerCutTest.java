@@ -8,10 +8,12 @@ import static org.harbinger.index.MapWaits.restart;
 import static org.harbinger.index.MapWaits.startAfter;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.map.Topology;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,6 +121,27 @@ class PowerCutTest {
         assertThat(after.cluster().getSeqFloor()).isEqualTo(before.cluster().getSeqFloor());
         assertThat(after.epoch()).isEqualTo(before.epoch());
         cluster.assertHolds(sensors);
+    }
+
+    /** Some of them look at a map that has taken the word, and has yet to elect. */
+    @Test
+    void shouldForceNothingWhenManyGiveTheWordAtOnce() {
+        create(5);
+        kill(holder());
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.sim
+                .network()
+                .setConditions(new NetworkConditions(Duration.ofMillis(80), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        for (int millis = 0; millis < 5_000; millis += 100) {
+            calls.add(cluster.admin().forceRecovery(List.of()));
+            cluster.sim.runFor(Duration.ofMillis(100));
+        }
+        calls.forEach(cluster::await);
+
+        assertThat(cluster.await(cluster.admin().currentTopology()).epoch()).isZero();
     }
 
     @Test

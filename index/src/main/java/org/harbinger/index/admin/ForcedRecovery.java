@@ -159,16 +159,20 @@ final class ForcedRecovery {
         return lookTwice().thenApply(this::checked);
     }
 
-    /** Other groups cannot elect before the map has, so they get their time again if it has done so in between. */
+    /** Each step of the map's lets an election begin, its own or the other groups', which then gets its full time. */
     private CompletableFuture<Findings> lookTwice() {
         return Diagnosis.firstHand(map.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
                         : Futures.after(map.loop(), ELECTION_NANOS)
                                 .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
-                                .thenCompose(last -> lacksMap(first) && !lacksMap(last)
+                                .thenCompose(last -> mapMovedOn(first, last)
                                         ? lookTwice()
                                         : CompletableFuture.completedFuture(new Findings(first, last))));
+    }
+
+    private static boolean mapMovedOn(Diagnosis first, Diagnosis last) {
+        return (first.isMapInDoubt() && !last.isMapInDoubt()) || (lacksMap(first) && !lacksMap(last));
     }
 
     private static boolean lacksMap(Diagnosis found) {
