@@ -5,7 +5,7 @@
 **Cause.** The map had one flag for a restore, and whoever finished cleared it. Reading the code showed two twins: a damaged file could clear it under a restore that had begun meanwhile, and any restore finished an interrupted one of another backup.
 
 **Fix.** The map lists the backups whose restores have begun, each by its length and checksum. An end, or a damaged file, takes only its own off the list, and answers are incomplete until that is empty or `restore --abandon` is run.
-A program that names no backup, as for 0.1.0, works as before.
+A program that names no backup, as for 0.1.0, works as before. So does a file with a row that is refused: it can never finish, so any other backup's restore ends it. The first form of the fix lacked that, and `BackupTest` failed.
 
 **Test.** `BackupFilesTest.oneBackupsRestoreDoesNotEndAnothers` fails if an end clears the whole list.
 
@@ -13,4 +13,4 @@ The tester's script passed when run again.
 
 **Checked.** Not yet.
 
-**Cost.** One more pass over the file. A restore exits with 1 while another backup's is unfinished, so after giving up on one file for another, run `restore --abandon`.
+**Cost.** One more pass over the file. A restore exits with 1 while another backup's is unfinished, so after interrupting one file for another, run `restore --abandon`.

@@ -114,7 +114,7 @@ final class RestoreCommand implements Runnable {
             catalog.takeOver();
         }
         arrivals.announce(new RemoteRegistry(operator));
-        long added = restoreSensors(operator, file);
+        long added = restoreSensors(operator, file, ofFile);
         JsonNode missing = operator.call(
                         "POST",
                         CURRENT + "/end" + ofFile,
@@ -146,14 +146,14 @@ final class RestoreCommand implements Runnable {
         }
     }
 
-    private static long restoreSensors(Operator operator, Path file) {
+    private static long restoreSensors(Operator operator, Path file, String ofFile) {
         AtomicLong added = new AtomicLong();
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
                     file,
                     batch -> pipeline.submit(
                             () -> operator.restoreSensors(batch.json()).join(), report -> {
-                                requireAllSaved(report);
+                                requireAllSaved(report, operator, ofFile);
                                 added.addAndGet(report.created());
                             }));
             pipeline.finish();
@@ -163,8 +163,11 @@ final class RestoreCommand implements Runnable {
         return added.get();
     }
 
-    private static void requireAllSaved(BulkReport report) {
+    /** A file with a row that is refused can never finish, so its restore is left for any other backup's to end. */
+    private static void requireAllSaved(BulkReport report, Operator operator, String ofFile) {
         if (!report.refused().isEmpty()) {
+            mark(operator, "PUT", "");
+            mark(operator, "DELETE", ofFile);
             BulkReport.RefusedLine first = report.refused().getFirst();
             throw new IllegalArgumentException("the restore stopped at sensor " + first.id() + ": " + first.detail());
         }
