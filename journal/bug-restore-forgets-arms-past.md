@@ -21,6 +21,8 @@ Assuming the worst of every sensor needs no field, but would leave each one with
 
 **Test.** Both cases of `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughARestoreOfAllThatABackupHas`, and `BackupFilesTest.whatArmsHaveLeftASensorWithGoesThroughABackup`, fail if the restore ignores the field.
 
+One of the tester's two scripts was run again, for 1,000 s: the four offenders were still named, and got a cancel and no arm.
+
 **Checked.** Not yet.
 
 **Cost.** A field in a sensor's state. The debt counts from the restore, however old the backup is, and a sensor with such an arm is unread for 61 minutes.

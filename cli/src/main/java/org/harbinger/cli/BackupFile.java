@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -66,6 +67,30 @@ final class BackupFile {
     record Lines(byte[] json, int count) {
         static Lines of(List<SensorState> sensors) {
             return new Lines(Json.lines(sensors), sensors.size());
+        }
+
+        /** The same sensors, with no model or reading for those of {@code kinds}. */
+        Lines withoutValuesOf(Set<String> kinds) {
+            return kinds.isEmpty()
+                    ? this
+                    : of(parse().stream()
+                            .map(one -> kinds.contains(one.sensor().kind()) ? withoutValues(one) : one)
+                            .toList());
+        }
+
+        private static SensorState withoutValues(SensorState one) {
+            return new SensorState(
+                    one.sensor(),
+                    one.version(),
+                    null,
+                    one.readsLeft(),
+                    one.misses(),
+                    false,
+                    one.answeredOutOfService(),
+                    0,
+                    null,
+                    false,
+                    one.liabilities());
         }
 
         List<SensorState> parse() {

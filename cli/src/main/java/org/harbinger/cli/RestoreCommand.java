@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
 import org.harbinger.transfer.Arrivals;
@@ -114,7 +116,7 @@ final class RestoreCommand implements Runnable {
             catalog.takeOver();
         }
         arrivals.announce(new RemoteRegistry(operator));
-        long added = restoreSensors(operator, file, ofFile);
+        long added = restoreSensors(operator, file, ofFile, kindsInAnotherUnit(operator, saved));
         JsonNode missing = operator.call(
                         "POST",
                         CURRENT + "/end" + ofFile,
@@ -146,13 +148,32 @@ final class RestoreCommand implements Runnable {
         }
     }
 
-    private static long restoreSensors(Operator operator, Path file, String ofFile) {
+    /** A unit is only a name, so nothing says whether their values mean the same here. */
+    private static Set<String> kindsInAnotherUnit(Operator operator, BackupFile.Head saved) {
+        Set<String> kinds = operator.kinds().join().stream()
+                .filter(here -> saved.catalog().kinds().stream()
+                        .anyMatch(old ->
+                                old.name().equals(here.name()) && !old.unit().equals(here.unit())))
+                .map(Kind::name)
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (!kinds.isEmpty()) {
+            System.out.println("Left out the sensors' models and readings of the kinds that have another unit here: "
+                    + String.join(", ", kinds)
+                    + ". If one was only renamed, give it the backup's unit, and run this again for the models.");
+        }
+        return kinds;
+    }
+
+    private static long restoreSensors(Operator operator, Path file, String ofFile, Set<String> inAnotherUnit) {
         AtomicLong added = new AtomicLong();
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
                     file,
                     batch -> pipeline.submit(
-                            () -> operator.restoreSensors(batch.json()).join(), report -> {
+                            () -> operator.restoreSensors(
+                                            batch.withoutValuesOf(inAnotherUnit).json())
+                                    .join(),
+                            report -> {
                                 requireAllSaved(report, operator, ofFile);
                                 added.addAndGet(report.created());
                             }));

@@ -10,9 +10,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Family;
@@ -203,6 +205,42 @@ class BackupFilesTest {
                     .filteredOn(kind -> kind.name().equals("bike-dock"))
                     .extracting(Kind::family)
                     .containsExactly(Family.CONTINUOUS);
+        }
+    }
+
+    @Test
+    void readingsInAnotherUnitAreLeftOut() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer server = withASensor("cluster", "g", "d1")) {
+            Operator operator = server.operator;
+            operator.putKind(new Kind("heat", "F", Family.CONTINUOUS, -100, 200))
+                    .join();
+            SensorState.LastReading reading = new SensorState.LastReading(68, 1, Instant.EPOCH.plusSeconds(1));
+            List<SensorState> saved = Stream.of("heat", "bike-dock")
+                    .map(kind -> new SensorState(
+                            Sensor.of(kind, kind, "g", 51.5, -0.12),
+                            1,
+                            reading,
+                            0,
+                            0,
+                            false,
+                            false,
+                            0,
+                            null,
+                            false,
+                            null))
+                    .toList();
+            BackupFile.write(
+                    file,
+                    BackupCommand.catalogOf(operator),
+                    List.of(BackupFile.Lines.of(saved)).iterator());
+            operator.putKind(new Kind("heat", "C", Family.CONTINUOUS, -100, 200))
+                    .join();
+
+            assertThat(RestoreCommand.restore(operator, file)).isEqualTo(2);
+
+            assertThat(operator.sensor("heat").join().reading()).isNull();
+            assertThat(operator.sensor("bike-dock").join().reading().value()).isEqualTo(68);
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -25,6 +26,7 @@ import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from backup, on a simulated cluster. */
 class RestoreTest {
@@ -110,6 +112,29 @@ class RestoreTest {
         cluster.machine("s2").resume();
 
         assertThat(cluster.await(waiting).complete()).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore must reach every shard's leader itself",
+            withExceptions = CompletionException.class)
+    void shouldBeginOnAServerThatIsCutOffFromOneShardsLeader() {
+        TestCluster cluster = new TestCluster(5, 3);
+        cluster.await(cluster.admin().changeSettings(_ -> PATIENT));
+        var groups = cluster.settle().groups();
+        String asked = groups.getFirst().leader();
+        String other = groups.stream()
+                .filter(group -> cluster.node().topology().kind(group.holds()) != null
+                        && !group.leader().equals(asked))
+                .findFirst()
+                .orElseThrow()
+                .leader();
+        cluster.sim.network().cut(cluster.machine(asked), cluster.machine(other));
+        cluster.sim.network().cut(cluster.machine(other), cluster.machine(asked));
+        cluster.runSeconds(5);
+
+        assertThat(cluster.await(cluster.node(asked).admin().markRestore(true))).isFalse();
+        cluster.await(cluster.node(asked).admin().beginRestore(0));
     }
 
     @Test
