@@ -10,6 +10,6 @@
 
 **Test.** It is a test. On a page with the same policy that reloads after 700 ms, the wait for the string failed, and the wait for the function did not.
 
-**Checked.** Not yet.
+**Checked.** An independent check read the change, and found it as strict.
 
 **Cost.** None.
