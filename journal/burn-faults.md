@@ -58,6 +58,7 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | With the checker's rule for restores, and the private plan | 14000061 to 14000160 | 99 passed. 14000137: [three wrong clocks](bug-wrong-peer-denies-suspend.md). |
 | With that fixed, and the private plan | 14000137, and 14000161 to 14000360 | All 201 passed. |
 | The same, with the usual plan | 10003501 on, stopped before the end of 400 and so not counted | The last failure was 10003673. It, 10003543 and 10003587 failed the average alone, as [10700024](#false-alarms) did. |
+| 902762ad | 10004001 to 10004400 | 399 passed. 10004380: [a split onto one server](bug-split-onto-one-server.md). |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 

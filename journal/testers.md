@@ -1,7 +1,8 @@
 # What the testers tried, and their leads
 
-Ten testers, all models, worked on real processes on 2027-01-06. Four took the promises, the core, the clients and connectors, and the operator's tools. Six then took the fixes as they landed.
-Each bug's file says who found it, and what a tester made of its fix. **Every one of them found something new,** so the hunt is not over. One find lost an acknowledged write: [a stop that looked short](bug-stop-looks-short.md), in a fix of that morning.
+Nineteen testers, all models, worked on real processes on 2027-01-06, in two hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
+Each bug's file says who found it, and what a tester made of its fix. **The second hunt still found new bugs in every part,** several in fixes of the same hour.
+Two finds undid an acknowledged write: [a stop that looked short](bug-stop-looks-short.md) and [a pipelined write](bug-pipelined-write-undoes-later.md).
 
 ## Leads that nobody has followed
 
@@ -9,16 +10,24 @@ None is a find: each was read from the code, or seen once.
 
 | Where | Lead |
 |---|---|
-| Searches | An incomplete count can be too high (100,881 of 100,000), since `Census.dropRepeats` keeps repeats even outside `missing`. |
-| | `Movers` keeps only a sensor's latest place, so two quick moves across an area's edge might list it twice. 4,660 complete answers amid such moves were exact. |
-| Registry | `IntentSweeper` finishes all abandoned writes as one batch, so one stuck shard may keep sensors of others frozen. |
-| Restores | With `dead_after_s=600` and a dead server, `restore` exits with 1 and leaves every answer incomplete. |
-| | One forgets an arm's old budget if `reports` was switched off as it was lowered. A device that ignores cancels may stay at about one read an hour after it. |
-| Recovery | A plain `servers recover` that is repeated after the wait has ended starts a real recovery. `Survey` keeps its witnesses after a later `Doubt`. |
-| Clocks | With one server dead and one ahead, a step back of 20 ms may make the right server take the wrong time. A step back may end the JavaScript client's failover early. |
-| Gateway | A time used as a key, or an HTTP `Warning: 110`, still verifies. |
-| Import | A footer of words above a dated line refuses the file, and so does a gzip header with an odd extra field; 0.1.0 loads both. The advice `echo >> FILE` would spoil a UTF-16 file. `# NO2 (ppbv)` and `# Temp [K]` are learnt unconverted. |
-| Keys | If the reply to `keys put` is lost, its repeat may not show the secret. |
+| Searches | With two of five servers paused amid moves, incomplete counts of 12,000 sensors were 327 to 4,352 too high. That fits stale copies inside `missing`. |
+| | A slow leader kept its groups for 12 s while a follower was also paused or restarted. |
+| | A former gateway that always answers `BUSY`, while its status shows room, may keep a sensor unread. |
+| Recovery | A forced recovery may put a replacement shard on one server while the others are draining or full. |
+| Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
+| | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
+| | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
+| Clients | At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. A write whose reply is withheld on an open connection fails after 35 s, though it was saved. |
+| Gateway | `X-Cached: HIT`, `X-Cache-Hits: 3`, the key `20270106`, `"down": "3 hours"` and `"system": {"down": 1}` still verify. A reply with the key `junction-1` no longer does. |
+| Import | `# T/K`, `# air_temperature_K` and `nmol mol-1` are learnt unconverted. `uncertainty (K)`, `in Kelvin Hall`, the footer `Version,2,2026` and a `lat_ref` of `48.0` refuse a good file. The row `z,48,81,` is stored at 48, 81. |
+
+## Leads that were no bug
+
+| Lead | Why not |
+|---|---|
+| `kinds put` resets what it does not name. | Both releases document that, and `kinds change` keeps the rest. |
+| `Survey` keeps its witnesses after a later `Doubt`. | By reading: they are named only once a recovery is ruled out, and none can then write off a server that answers. |
+| An unusable CoAP report leaves a sensor surer than silence does. | By reading: the arm ends, and the sensor has its plain forecast until it is tried again. |
 
 ## A test that failed once
 
