@@ -155,6 +155,35 @@ class PrecedenceTest {
                 .hasSize(1);
     }
 
+    /** After a stall, the first removal's stamp may be of a later write than the second, for all that the server knows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepARemovalThatChangesNothingAfterAStall(boolean toTheMap) {
+        cluster.settle();
+        IndexNode woken = cluster.node("s3");
+        IndexNode node = cluster.node("s4");
+        List<Object> nothing = everything();
+        for (int moment = 0; moment < 30; moment++) {
+            Supplier<CompletableFuture<Boolean>> remove = () ->
+                    toTheMap ? woken.admin().deleteKey("app") : woken.registry().delete(DOCK.id());
+            cluster.await(remove.get());
+            CompletableFuture<?> earlier = toTheMap
+                    ? node.admin().putKey(new ApiKey("app", "secret", 1))
+                    : node.registry().put(DOCK);
+            cluster.sim.runFor(Duration.ofNanos(200_000L * moment));
+            slow.pauseAtNextSend();
+            cluster.runSeconds(1);
+
+            cluster.await(new RequestArrival(woken.clock(), 0, 2_000_000_000, null)
+                    .during(remove)
+                    .exceptionallyCompose(_ -> remove.get()));
+            slow.resume();
+            cluster.await(earlier.handle((_, _) -> 0));
+
+            assertThat(everything()).as("at moment %d", moment).isEqualTo(nothing);
+        }
+    }
+
     private List<Object> everything() {
         return List.of(
                 cluster.listAll().stream().map(one -> one.sensor().id()).toList(),

@@ -108,12 +108,8 @@ final class SensorWriter {
 
     /** The map that allows a write, and the stamps on its rows that are of later ones. */
     private record Standing(Topology topology, Set<WriteStamp> later) {
-        boolean hasLaterWrite(Row row) {
-            return later.contains(row.getLastWrite());
-        }
-
         void requireNoLaterWrite(Row row) {
-            if (hasLaterWrite(row)) {
+            if (later.contains(row.getLastWrite())) {
                 throw Precedence.overtaken("sensor " + row.getId());
             }
         }
@@ -218,11 +214,12 @@ final class SensorWriter {
             Row row = found.get(i).row();
             outcomes.add(plan.outcomeIn(topology));
             plan.room.require(topology);
-            if (plan.intent != null) {
+            if (plan.isTaken()) {
                 standing.requireNoLaterWrite(row);
-                writes.add(row.toBuilder().setIntent(plan.intent).build());
-            } else if (plan.isTaken() && !standing.hasLaterWrite(row)) {
-                writes.add(row);
+                writes.add(
+                        plan.intent == null
+                                ? row
+                                : row.toBuilder().setIntent(plan.intent).build());
             }
         }
         return shareGateways(writes, topology, patience)

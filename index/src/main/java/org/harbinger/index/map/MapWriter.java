@@ -67,13 +67,12 @@ public record MapWriter(MapCache map, Precedence precedence) {
         WriteStamp own = precedence.stampOf(patience.arrival());
         List<Entry> entries = new ArrayList<>(edit.entries);
         for (String thing : edit.things) {
-            if (!later.contains(seen.lastWrite(thing))) {
-                entries.add(Entry.newBuilder()
-                        .setLastWrite(LastWrite.newBuilder().setThing(thing).setStamp(own))
-                        .build());
-            } else if (!edit.entries.isEmpty()) {
+            if (later.contains(seen.lastWrite(thing))) {
                 throw Precedence.overtaken(thing);
             }
+            entries.add(Entry.newBuilder()
+                    .setLastWrite(LastWrite.newBuilder().setThing(thing).setStamp(own))
+                    .build());
         }
         if (!entries.isEmpty() && !edit.things.contains(TOKEN)) {
             entries.add(Entry.newBuilder()

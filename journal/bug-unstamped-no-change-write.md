@@ -1,0 +1,17 @@
+# After a stall, a write that changed nothing was undone
+
+**How it showed.** [An independent check](promise-check.md), in run 16, once in 51,563 cases. A server woke from a pause and removed a sensor. Another took a `PUT` whose client hung up. The first removed the sensor again, with a 200, and it then existed.
+Aimed at, that happened 31 times in 534 after a pause of 0.85 s, and never in 438 without. It breaks guarantee 4.
+
+**Cause.** A write that changed nothing, and found [a later stamp](write-order.md), was acknowledged without a stamp of its own, since the later one would keep earlier writes out.
+But "later" means only that it may be later: after a stall, with a slow reply about its age, or by wall clocks. That is safe for refusing, and not for acknowledging. Here the stamp was older than the `PUT`, which had read it and so committed.
+
+**Fix.** Such a write is refused like any other that is overtaken, for sensors and for the map. So every acknowledged write leaves its own stamp.
+
+**What failed first.** Nothing.
+
+**Test.** `PrecedenceTest.shouldKeepARemovalThatChangesNothingAfterAStall`, for a sensor and for a key. Both fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A slow write that changes nothing gets a 503, and not a 200, if another write to the same thing may have come after it. The clients and commands repeat it.
