@@ -184,6 +184,28 @@ class PrecedenceTest {
         }
     }
 
+    /** Each takes 2 ms of stamps. One that is saved ahead of the clock refuses later writes, and a minute ahead stops none. */
+    @Test
+    void shouldSaveNoStampAheadOfTheClockWhenManyUncertainWritesComeAtOnce() {
+        cluster.settle();
+        IndexNode node = cluster.node("s4");
+        List<CompletableFuture<?>> writes = new ArrayList<>();
+        for (int n = 0; n < 1_000; n++) {
+            String id = "d" + n;
+            writes.add(new RequestArrival(node.clock(), 0, 1_000_000, null)
+                    .during(() -> node.registry().delete(id)));
+        }
+        writes.forEach(cluster::await);
+        cluster.sim.runFor(Duration.ofMillis(100));
+
+        for (int n = 900; n < 1_000; n++) {
+            String id = "d" + n;
+            CompletableFuture<Boolean> later = new RequestArrival(node.clock(), 50_000_000, 50_000_000, null)
+                    .during(() -> node.registry().delete(id));
+            assertThat(cluster.await(later)).isFalse();
+        }
+    }
+
     private List<Object> everything() {
         return List.of(
                 cluster.listAll().stream().map(one -> one.sensor().id()).toList(),

@@ -87,8 +87,16 @@ public final class Precedence {
                 : millis + (millis & 1);
     }
 
-    /** Those of {@code stamps}, which have been read already, whose writes may have come after {@code arrival}. */
+    /**
+     * Those of {@code stamps}, which have been read already, whose writes may have come after {@code arrival}. There are
+     * only 500 odd milliseconds a second, so it first waits until the clock has reached the arrival's own stamp.
+     */
     public CompletableFuture<Set<WriteStamp>> later(RequestArrival arrival, Collection<WriteStamp> stamps) {
+        long aheadMillis = stampOf(arrival).getArrivedMs() - nowMillis();
+        if (aheadMillis > 1) {
+            return Futures.after(map.loop(), TimeUnit.MILLISECONDS.toNanos(aheadMillis))
+                    .thenCompose(_ -> later(arrival, stamps));
+        }
         if (arrival.waitedMillis() <= SIMULTANEOUS_MILLIS) {
             return CompletableFuture.completedFuture(Set.of());
         }
