@@ -466,7 +466,7 @@ paths:
     put:
       tags: [Cluster]
       summary: Say that a restore is under way
-      description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already.
+      description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already, of that backup if one is named.
       parameters:
         - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:

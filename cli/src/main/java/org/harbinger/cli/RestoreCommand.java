@@ -79,7 +79,7 @@ final class RestoreCommand implements Runnable {
     /** Gives the number of sensors added. The file is read through once first, so a damaged one changes nothing. */
     static long restore(Operator operator, Path file, boolean oldClusterStopped) {
         String ofFile = queryFor(file);
-        mark(operator, "PUT", ofFile);
+        boolean resumed = mark(operator, "PUT", ofFile);
         AtomicLong highestSeq = new AtomicLong();
         Arrivals arrivals = new Arrivals();
         Set<String> gateways = new HashSet<>();
@@ -103,7 +103,9 @@ final class RestoreCommand implements Runnable {
                     }));
             pipeline.finish();
         } catch (IOException | CompletionException e) {
-            mark(operator, "DELETE", ofFile);
+            if (!resumed) {
+                mark(operator, "DELETE", ofFile);
+            }
             throw new IllegalArgumentException(
                     e instanceof IOException ? e.getMessage() : file + " is not a backup", e);
         }
@@ -131,7 +133,7 @@ final class RestoreCommand implements Runnable {
         return added;
     }
 
-    /** Says whether a restore was under way before. */
+    /** Says whether a restore was under way before: of that backup, if one is named. */
     private static boolean mark(Operator operator, String method, String query) {
         return operator.call(method, CURRENT + query, null)
                 .join()

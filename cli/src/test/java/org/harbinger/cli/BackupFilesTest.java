@@ -132,6 +132,22 @@ class BackupFilesTest {
         }
     }
 
+    /** A file that could be read once may fail the next time, as on a network share. */
+    @Test
+    void aRunThatCannotReadItsFileDoesNotEndAnEarlierRunsRestore() throws IOException {
+        Path unreadable = Files.writeString(folder.resolve("backup.jsonl.gz"), "no backup");
+        try (OneServer server = new OneServer(folder.resolve("cluster"))) {
+            server.operator
+                    .call("PUT", "/v1/restores/current?backup=" + BackupFile.nameOf(unreadable), null)
+                    .join();
+
+            assertThatThrownBy(() -> RestoreCommand.restore(server.operator, unreadable))
+                    .hasMessageContaining("damaged");
+
+            assertThat(Wholeness.basisOf(server.operator).incomplete()).isTrue();
+        }
+    }
+
     @Test
     void whatArmsHaveLeftASensorWithGoesThroughABackup() throws IOException {
         Path file = folder.resolve("backup.jsonl.gz");

@@ -50,7 +50,9 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                                 patience,
                                 cluster -> underWay ? begun(cluster, before, backup) : givenUp(cluster, backup))
                         .thenCompose(saved -> underWay ? announceStart(saved) : announcer.announce(saved))
-                        .thenApply(_ -> before.cluster().getRestoring())));
+                        .thenApply(_ -> backup.equals(UNNAMED)
+                                ? before.cluster().getRestoring()
+                                : unfinished(before.cluster()).contains(backup))));
     }
 
     /** A silent server may still be answering searches, so the shards are closed to its older map. */
