@@ -114,7 +114,7 @@ class HeldUpLimitsTest {
     }
 
     @AfterAll
-    static void stop() {
+    static void stop() throws IOException {
         server.close();
     }
 

@@ -145,9 +145,10 @@ class LimitsTest {
 
     @AfterAll
     static void stop() throws IOException {
-        server.close();
-        quiet.close();
-        gateway.close();
+        try (var _ = gateway;
+                var _ = quiet) {
+            server.close();
+        }
     }
 
     @ParameterizedTest

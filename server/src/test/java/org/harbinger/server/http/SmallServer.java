@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.SocketFactory;
@@ -49,6 +48,7 @@ final class SmallServer implements AutoCloseable {
     private static final String SAYS = "says ";
     private static final String CHAIN = "chain.pem";
     private static final String KEY = "key.pem";
+    private static final int SHOWN_LOG_CHARS = 16_000;
 
     final Process process;
     final int port;
@@ -56,6 +56,7 @@ final class SmallServer implements AutoCloseable {
     private final Path log;
     private final SocketFactory sockets;
     private final BufferedReader out;
+    private final StringBuilder printed = new StringBuilder();
 
     SmallServer(Path folder) throws IOException {
         this(folder, SocketFactory.getDefault(), SmallServer.class);
@@ -102,16 +103,33 @@ final class SmallServer implements AutoCloseable {
 
     /** Returns once the order has been carried out, with its result. */
     String pull(Levers.Lever lever) throws IOException {
-        process.outputWriter().append(lever.name()).append('\n').flush();
+        try {
+            process.outputWriter().append(lever.name()).append('\n').flush();
+        } catch (IOException closed) {
+            throw ended();
+        }
         return hear();
     }
 
     private String hear() throws IOException {
-        String line;
-        do {
-            line = Objects.requireNonNull(out.readLine(), "the server has ended");
-        } while (!line.startsWith(SAYS));
-        return line.substring(SAYS.length());
+        for (String line = out.readLine(); line != null; line = out.readLine()) {
+            if (line.startsWith(SAYS)) {
+                return line.substring(SAYS.length());
+            }
+            printed.append(line).append('\n');
+        }
+        throw ended();
+    }
+
+    /** The JVM says on standard output that it has crashed or run out of heap. A halt is explained in the log. */
+    private IOException ended() throws IOException {
+        out.lines().forEach(line -> printed.append(line).append('\n'));
+        String logged = log();
+        return new IOException("the server has ended with status %d. It printed:%n%sIts log ends:%n%s"
+                .formatted(
+                        process.onExit().join().exitValue(),
+                        printed,
+                        logged.substring(Math.max(0, logged.length() - SHOWN_LOG_CHARS))));
     }
 
     static void say(Object result) {
@@ -168,8 +186,12 @@ final class SmallServer implements AutoCloseable {
         return Files.readString(log);
     }
 
+    /** Fails if the server has ended by itself, and says how. */
     @Override
-    public void close() {
+    public void close() throws IOException {
+        if (!process.isAlive()) {
+            throw ended();
+        }
         process.destroyForcibly().onExit().join();
     }
 
