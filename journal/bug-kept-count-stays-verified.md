@@ -15,3 +15,6 @@ An exact time would need a new field in three formats. A second from the request
 **Checked.** Not yet.
 
 **Cost.** A count that arrives over a second after its wait has no verified matches. The time is not exact: a reply that was delayed but came within its wait, or a count that a server shared, can stay verified for up to `wait_ms` and a second too long.
+
+**What is left.** That is an open bug. The field that would fix it was not tried. `DelayedCountTest` is expected to fail: the Java client delivers 7 verified matches from a reply that took 3.9 s of a wait of 4 s.
+The JavaScript client has the same rule, and no such test.

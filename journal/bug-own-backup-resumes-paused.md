@@ -12,4 +12,7 @@
 
 **Checked.** Not yet.
 
-**Cost.** None. For another cluster's backup the option still resumes all that ran in it, since the command cannot tell who paused them. Every backup counts as another's in a cluster that 0.1.0 created.
+**Cost.** None.
+
+**What is left.** For another cluster's backup the option still resumes all that ran in it, since the command cannot tell who paused them. Every backup counts as another's in a cluster that 0.1.0 created.
+No fix was tried. `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` is expected to fail.

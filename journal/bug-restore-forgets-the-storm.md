@@ -18,7 +18,7 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 **Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
-**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A kind that has a trained model goes back to that, and loses what its shards have learnt since.
+**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A kind that has a trained model goes back to that, and loses what its shards have learnt since, which is [an open bug](#a-kind-with-a-trained-model).
 
 **Cost.** After a restore of a backup taken in a storm, the sensors of its districts are unchecked until they are read. One more field in a shard's rows.
 
@@ -47,3 +47,27 @@ Marking every sensor of such a kind was not tried: each restore would read them 
 **Checked.** Not yet.
 
 **Cost.** One more model in a backup for each such kind, and one more bit in a kind's model. A spell of wild weather stays in the network until readings teach otherwise. A new cluster is as sure as ever of a kind that it has not yet read twice.
+
+## A kind with a trained model
+
+This is open.
+
+**How it showed.** Reading the code, and then a simulation of 1,000 sensors whose kind was trained on one day. If they go on as in that day, a restore changes little.
+If they have become ten times as lively, the restored forecasts are far too sure. "Sure and wrong" counts those that gave under 5% to what was true.
+
+| Sensors, and time since the upload | Real errors, about | Expected after a restart | Expected once restored | Sure and wrong after a restart | Once restored |
+|---|--:|--:|--:|--:|--:|
+| Usual bays, 10 h | 210 | 207 | 196 | 5 | 4 |
+| Usual docks, 10 h | 30 | 31 | 31 | 1 | 1 |
+| Lively bays, 1 h | 370 | 304 | 92 | 0 | 92 |
+| Lively bays, 10 h | 425 | 356 | 245 | 0 | 25 |
+| Lively docks, 1 h | 95 | 90 | 31 | 9 | 45 |
+| Lively docks, 10 h | 105 | 92 | 40 | 8 | 38 |
+
+That simulation had the forecaster alone, without a backup's marks. The test has whole servers, and there a backup marks none.
+
+**Cause.** A backup has a trained model as it was uploaded, without the learning and the weather that have corrected it since.
+
+**What was tried.** No fix. Saving the learnt network in its place would mark the kind as untrained, so a backup would need both.
+
+**Test.** `TrainedKindRestoreTest` is expected to fail. Of 45 forecasts, the old cluster expects 4.1 to be wrong, and the restored one 2.1.

@@ -17,6 +17,7 @@ The tester's script leaves all 5 gauges unchecked. Its control needed a pause of
 **Checked.** Not yet.
 
 **What is left.** A backup does not hold the time, and a forced recovery drops it. If one of those comes between a move and the device's next sample, within the hour, the old sample is taken.
-And each move is measured from the last place, so many moves of under 10 m carry a reading any distance. That was read from the code, and no fix was tried.
+And each move is measured from the last place, so many moves of under 10 m carry a reading any distance. Both were read from the code, and no fix was tried.
+`ForgottenMoveTest` shows them, in three cases that are expected to fail: after a restore and after a forced recovery the old sample is the gauge's reading 111 km away, and 50 moves of 8.9 m keep a reading.
 
 **Cost.** A sensor whose place is corrected by over 10 m is unchecked until its device samples again. Two more fields.

@@ -1,0 +1,108 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.ports.Ports;
+import org.harbinger.wire.Json;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A backup with one gateway and no sensors, which is edited by hand, or restored twice. */
+@Timeout(120)
+class RestoreMishapsTest {
+    @TempDir
+    Path folder;
+
+    private Path file;
+    private OneServer old;
+
+    @BeforeEach
+    void backUp() throws IOException {
+        file = folder.resolve("backup.jsonl.gz");
+        old = new OneServer(folder.resolve("old"));
+        old.operator
+                .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, false)))
+                .join();
+        BackupCommand.save(old.operator, file);
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        old.close();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first line's origin is not checked", withExceptions = AssertionError.class)
+    void aNullOriginIsTakenOrRefusedCleanly() throws IOException {
+        assertTakenOrRefusedCleanly(head -> head.putNull("origin"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the first line's lists are not checked", withExceptions = AssertionError.class)
+    void aNullKindIsTakenOrRefusedCleanly() throws IOException {
+        assertTakenOrRefusedCleanly(head -> head.withArray("kinds").addNull());
+    }
+
+    @Test
+    @ExpectedToFail(value = "the command cannot tell who paused a gateway", withExceptions = AssertionError.class)
+    void aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused() throws IOException {
+        try (OneServer heir = new OneServer(folder.resolve("heir"))) {
+            RestoreCommand.restore(heir.operator, file, true);
+            heir.operator
+                    .call("PATCH", "/v1/gateways/g", Map.of("paused", true))
+                    .join();
+
+            RestoreCommand.restore(heir.operator, file, true);
+
+            assertThat(heir.operator.gateways().join())
+                    .extracting(Gateway::paused)
+                    .containsExactly(true);
+        }
+    }
+
+    private void assertTakenOrRefusedCleanly(Consumer<ObjectNode> edit) throws IOException {
+        ObjectNode head;
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            head = (ObjectNode) Json.MAPPER.readTree(in);
+        }
+        edit.accept(head);
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(Json.lines(List.of(head)));
+        }
+
+        Throwable failure = catchThrowable(() -> RestoreCommand.restore(old.operator, file));
+
+        boolean complete = old.client
+                .search(Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE))
+                .join()
+                .complete();
+        assertSoftly(softly -> {
+            softly.assertThat(failure == null || failure instanceof IllegalArgumentException)
+                    .as("taken or refused, but was %s", failure)
+                    .isTrue();
+            softly.assertThat(complete).as("a complete answer afterwards").isTrue();
+        });
+    }
+}

@@ -1,0 +1,37 @@
+package org.harbinger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.wire.Format;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class DelayedCountTest {
+    /**
+     * The server counted at once, seven matches that had a second left, and the network held its reply for 3.9 s. A count
+     * that waited so long for its readings has the same bytes today, so a fix must add its field to this reply.
+     */
+    @Test
+    @ExpectedToFail(value = "a count carries no deadline", withExceptions = AssertionError.class)
+    void matchesThatRanOutOnTheWayAreNotVerified() {
+        VirtualTransport world = new VirtualTransport();
+        world.answer = """
+                {"candidates":[],"counts":{"verified_match":7},"complete":true}""";
+        world.replyMillis = 3_900;
+        HarbingerClient client =
+                HarbingerClient.to("http://a").format(Format.JSON).buildOn(() -> world);
+
+        CompletableFuture<Answer> count =
+                client.search(Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT)
+                        .withWaitMillis(4_000));
+        world.runMillis(world.replyMillis);
+
+        assertThat(count.resultNow().counts().verifiedMatch()).isZero();
+    }
+}

@@ -1,0 +1,108 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.protocol.Radio;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
+class ForgottenMoveTest implements Radio {
+    private static final Sensor BEFORE = at(51.5);
+    private static final Sensor MOVED = at(52.5);
+
+    private final TestCluster cluster = withGauge(new TestCluster(5, 3));
+    private long sampledMillis;
+    private TestCluster asked = cluster;
+    private int answers;
+
+    @BeforeEach
+    void sample() {
+        cluster.await(cluster.registry().put(BEFORE));
+        cluster.settle();
+        sampledMillis = cluster.sim.nowMillis();
+        assertThat(read(BEFORE).reading()).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each move is measured from the last place", withExceptions = AssertionError.class)
+    void shouldForgetAReadingThatSmallMovesHaveCarriedFar() {
+        // Steps of 8.9 m, and 445 m in all.
+        for (int step = 1; step <= 50; step++) {
+            cluster.await(cluster.registry().put(at(BEFORE.lat() + step * 8e-5)));
+        }
+
+        assertThat(cluster.await(cluster.registry().get(BEFORE.id())).reading()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a backup does not hold the time of a move", withExceptions = AssertionError.class)
+    void shouldTakeNoSampleFromBeforeAMoveAfterARestore() {
+        cluster.await(cluster.registry().put(MOVED));
+        Registered saved = cluster.listAll().getFirst();
+
+        asked = withGauge(new TestCluster(6, 1));
+        asked.sim.runFor(Duration.ofNanos(cluster.sim.nowNanos() - asked.sim.nowNanos()));
+        asked.await(asked.admin().markRestore(true));
+        asked.await(asked.admin().beginRestore(1_000));
+        asked.await(asked.admin()
+                .restoreSensors(List.of(new BackedUp(saved.sensor(), saved.reading(), 0, false, saved.model()))));
+        asked.await(asked.admin().markRestore(false));
+
+        assertThat(read(MOVED).reading()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a forced recovery drops the time of a move", withExceptions = AssertionError.class)
+    void shouldTakeNoSampleFromBeforeAMoveAfterAForcedRecovery() {
+        cluster.await(cluster.registry().put(MOVED));
+        cluster.settle();
+
+        List<String> lost = List.of("s0", "s1");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        assertThat(read(MOVED).reading()).isNull();
+    }
+
+    private static Sensor at(double lat) {
+        return Sensor.of("r", "river-gauge", "north", lat, -0.12);
+    }
+
+    private TestCluster withGauge(TestCluster fresh) {
+        fresh.radios = _ -> this;
+        fresh.gateway("north").crash();
+        fresh.startGateway("north");
+        return fresh;
+    }
+
+    private Registered read(Sensor sensor) {
+        asked.runSeconds(300);
+        int earlier = answers;
+        asked.demand(sensor);
+        asked.runSeconds(2);
+        if (answers == earlier) {
+            throw new IllegalStateException("the gauge was not read");
+        }
+        return asked.await(asked.registry().get(sensor.id()));
+    }
+
+    @Override
+    public boolean reaches(String sensor) {
+        return true;
+    }
+
+    @Override
+    public void transmit(String sensor, long seq, Consumer<Reply> done) {
+        answers++;
+        done.accept(Reply.aged(4, asked.sim.nowMillis() - sampledMillis));
+    }
+}
