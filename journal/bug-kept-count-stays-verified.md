@@ -12,7 +12,7 @@ An exact time would need a new field in three formats. A second from the request
 
 **Test.** `VirtualTimeTest.matchesThatAreOnlyCountedRunOutToo`, and "matches that are only counted run out too" in `client.test.js`, fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester kept counts of 10 verified matches from a real server, twice in JavaScript and once in Java. All were verified after 0.5 s and unchecked after 1.2 s, and a count with no wait that a proxy held for 1.3 s arrived unchecked in both. The command still printed 10 verified in 5 of 5 counts.
 
 **Cost.** A count that arrives over a second after its wait has no verified matches. The time is not exact: a reply that was delayed but came within its wait, or a count that a server shared, can stay verified for up to `wait_ms` and a second too long.
 

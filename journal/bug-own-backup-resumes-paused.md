@@ -10,7 +10,7 @@
 
 **Test.** `RestoreAccessTest.aClustersOwnBackupResumesNoGatewayThatTheOperatorPaused` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester restored a real server's own backup four times, three with the option, and one of those after a kill. The paused gateway stayed paused and was named each time, and two removed gateways came back as they had been. In a new cluster with the same credentials, the gateway was added paused, and the option resumed it.
 
 **Cost.** None.
 

@@ -44,7 +44,7 @@ Marking every sensor of such a kind was not tried: each restore would read them 
 
 **Test.** `LearntKindTest` compares the forecasts with and without the model. `LearntKindModelTest` fails unless a shard offers it, and `LearntKindBackupTest` takes it through the commands.
 
-**Checked.** Not yet.
+**Checked.** A tester restored one such kind into a new real server, which then offered the same learnt bytes, and only with `learnt=true`. A backup with a trained model replaced it, and restoring the first again left the trained one. The restored chances were not measured.
 
 **Cost.** One more model in a backup for each such kind, and one more bit in a kind's model. A spell of wild weather stays in the network until readings teach otherwise. A new cluster is as sure as ever of a kind that it has not yet read twice.
 

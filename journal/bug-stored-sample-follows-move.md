@@ -14,7 +14,8 @@ Keeping the forgotten reading's date would need no time in the entry. But it wou
 **Test.** `StoredSampleAfterMoveTest` fails without the time, and without its being carried, for a move and for a change of kind.
 The tester's script leaves all 5 gauges unchecked. Its control needed a pause of 2 s, since a sample dated in whole seconds can seem to come before the move.
 
-**Checked.** Not yet.
+**Checked.** A tester moved docks on three real servers, which then gave a sample from before the move. All 24 stayed unchecked, also after a second move, a change of kind and five other edits, and 3 of 3 with a later sample matched.
+But a history from before the move, imported after it, made 9 of 9 match at the new place, and so did the old sample in 9 of 9 that were deleted and registered again. On folders of 0.1.0 and 902762ad, a move after the upgrade held in 6 of 6 docks, and one from before it in none of 6.
 
 **What is left.** A backup does not hold the time, and a forced recovery drops it. If one of those comes between a move and the device's next sample, within the hour, the old sample is taken.
 And each move is measured from the last place, so many moves of under 10 m carry a reading any distance. Both were read from the code, and no fix was tried.
