@@ -27,6 +27,9 @@ public final class Readings {
     /** A gateway gives a greater age to an "out of service" that it cannot date, and which may be of this moment. */
     private static final long OLDEST_DATED_WORD_MILLIS = 365 * 86_400_000L;
 
+    /** Such a word is stored as this much older than its arrival. So no search goes by it, yet its arrival is known. */
+    private static final long UNDATED_WORD_MILLIS = 3_653 * 86_400_000L;
+
     /** A history may be uploaded while a probe is out. One that ends later than this after the probe began is misdated. */
     private static final long LATEST_HISTORY_MILLIS = 60_000;
 
@@ -145,8 +148,7 @@ public final class Readings {
                 && state.table.seq(slot) != 0
                 && !state.table.has(slot, SensorTable.ANSWERED_OUT)
                 && !isMisdated(state, slot, close, nowMillis)
-                && close.getAgeMs() >= 0
-                && close.getAgeMs() < OLDEST_DATED_WORD_MILLIS
+                && isDatedWord(close)
                 && close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS;
     }
 
@@ -161,11 +163,19 @@ public final class Readings {
                 && (repeats || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
     }
 
-    /** When the sensor last said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */
+    /** How late the sensor may have said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */
     private static long outOfServiceMillis(SensorTable table, int slot, Close close, long nowMillis) {
         long saidMillis = ServiceOdds.outOfServiceMillis(table, slot);
-        boolean counts = close.getRules() >= SERVICE_ORDER_RULES && saidMillis <= nowMillis + EvidenceAge.SKEW_MILLIS;
-        return counts ? saidMillis : Long.MIN_VALUE;
+        long latestMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
+        if (close.getRules() < SERVICE_ORDER_RULES || saidMillis == Long.MIN_VALUE || saidMillis > latestMillis) {
+            return Long.MIN_VALUE;
+        }
+        long arrivedMillis = saidMillis + UNDATED_WORD_MILLIS;
+        return arrivedMillis <= latestMillis ? arrivedMillis : saidMillis;
+    }
+
+    private static boolean isDatedWord(Close close) {
+        return 0 <= close.getAgeMs() && close.getAgeMs() < OLDEST_DATED_WORD_MILLIS;
     }
 
     private static LearningRules learningRules(Close close) {
@@ -226,7 +236,12 @@ public final class Readings {
         if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
             // 0 would say that it has no date. An age too great for a long has turned negative.
             long dateMillis = close.getAgeMs() < 0 ? 1 : Math.max(1, saidMillis);
-            dateMillis = Math.max(dateMillis, outOfServiceMillis(state.table, slot, close, nowMillis));
+            boolean undated = close.getRules() >= SERVICE_ORDER_RULES && !isDatedWord(close);
+            if ((undated ? nowMillis : dateMillis) < outOfServiceMillis(state.table, slot, close, nowMillis)) {
+                dateMillis = ServiceOdds.outOfServiceMillis(state.table, slot);
+            } else if (undated) {
+                dateMillis = Math.max(1, nowMillis - UNDATED_WORD_MILLIS);
+            }
             ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : dateMillis);
         }
     }

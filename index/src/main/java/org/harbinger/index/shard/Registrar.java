@@ -8,6 +8,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
@@ -148,6 +149,7 @@ final class Registrar {
         if (table.has(slot, SensorTable.FROZEN)) {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
+        long saidMillis = ServiceOdds.outOfServiceMillis(table, slot);
         // A place and attributes decide a search's scope, so listings under way must still find the old ones.
         if (table.lat(slot) == row.getLat()
                 && table.lon(slot) == row.getLon()
@@ -172,8 +174,16 @@ final class Registrar {
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
         }
+        keepDateOfWord(table.slotOf(row.getId()), saidMillis, atMillis);
         spendIfShared(row);
         return OK;
+    }
+
+    /** A mark or a lower capacity clears the column that also dates an "out of service". Older entries left it so. */
+    private void keepDateOfWord(int slot, long saidMillis, long atMillis) {
+        if (atMillis != 0 && saidMillis != Long.MIN_VALUE && table.has(slot, SensorTable.ANSWERED_OUT)) {
+            ServiceOdds.noteOutOfService(table, slot, saidMillis);
+        }
     }
 
     private void spendIfShared(Registration row) {

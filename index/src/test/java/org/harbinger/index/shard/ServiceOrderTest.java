@@ -4,31 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.Freeze;
+import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock gives values and words that it is out of service, 30 s apart, and some are stored ones from earlier. */
 class ServiceOrderTest {
-    private final ShardState state = ShardStateTest.opened();
+    private ShardState state = ShardStateTest.opened();
     private long nowMillis = 1_800_000_000_000L;
     private long seq;
     private int rules = Readings.RULES;
 
     @BeforeEach
-    void place() {
-        Registration.Builder row = Registration.newBuilder()
-                .setId("s")
-                .setVersion(1)
-                .setGateway("g")
-                .setReadsPerHour(30);
-        new Registrar(state, 0).place(Place.newBuilder().addRows(row).build());
+    void register() {
+        place(row(1), nowMillis);
     }
 
     @ParameterizedTest
@@ -125,8 +125,102 @@ class ServiceOrderTest {
         assertThat(isOut()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0, 0", "true, 0, 0.00001", "false, 5, 0", "false, 5, 0.00001"})
+    void anEditLeavesTheWordItsDate(boolean marked, int capacity, double lat) {
+        answer(Ending.ENDING_STALE_READING, 600_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        place(row(2).setOutOfService(marked).setCapacity(capacity).setLat(lat), nowMillis);
+        place(row(3), nowMillis);
+
+        answer(Ending.ENDING_STALE_READING, 300_000);
+        assertThat(isOut()).isTrue();
+
+        answer(Ending.ENDING_STALE_READING, 5_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    @Test
+    void aMarkInAnOldLogStillTakesTheDate() {
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+
+        place(row(2).setOutOfService(true), 0);
+
+        assertThat(ServiceOdds.outOfServiceMillis(state.table, 0)).isEqualTo(Long.MIN_VALUE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, -1", "false, 9223372036854775807", "false, 315619200000", "true, 315619200000"})
+    void aWordOfUnknownAgeStandsAgainstSamplesFromBeforeItWasHeard(boolean reported, long ageMillis) {
+        answer(Ending.ENDING_STALE_READING, 600_000);
+        say(reported, Ending.ENDING_OUT_OF_SERVICE, ageMillis);
+
+        answer(Ending.ENDING_STALE_READING, 300_000);
+        assertThat(isOut()).isTrue();
+
+        answer(Ending.ENDING_STALE_READING, 45_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    @Test
+    void alsoBetweenOlderWordsThatHaveDates() {
+        answer(Ending.ENDING_OUT_OF_SERVICE, 600_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, Long.MAX_VALUE);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 600_000);
+
+        answer(Ending.ENDING_STALE_READING, 300_000);
+
+        assertThat(isOut()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("the word's date does not travel: journal/bug-word-loses-date-in-transit.md")
+    void aWordKeepsItsDateWhenItsSensorComesFromAnotherShard() {
+        answer(Ending.ENDING_STALE_READING, 600_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        Leaver leaver = Leaver.newBuilder().setId("s").setVersion(2).build();
+        Carried carried = new Registrar(state, 0)
+                .freeze(Freeze.newBuilder().addRows(leaver).build())
+                .getFirst()
+                .getCarried();
+        state = ShardStateTest.opened();
+        place(row(2).setCarried(carried), nowMillis);
+
+        answer(Ending.ENDING_STALE_READING, 300_000);
+
+        assertThat(isOut()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("it cannot be told from a repeat of that reading: journal/bug-quick-return-stays-out.md")
+    void aSampleSecondsAfterTheWordAndTheReadingBeforeBringsItBack() {
+        answer(Ending.ENDING_STALE_READING, 60_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 87_000);
+
+        answer(Ending.ENDING_STALE_READING, 112_000);
+
+        assertThat(isOut()).isFalse();
+    }
+
+    private static Registration.Builder row(long version) {
+        return Registration.newBuilder()
+                .setId("s")
+                .setVersion(version)
+                .setGateway("g")
+                .setReadsPerHour(30);
+    }
+
+    private void place(Registration.Builder row, long atMillis) {
+        new Registrar(state, 0)
+                .place(Place.newBuilder().addRows(row).setAtMs(atMillis).build());
+    }
+
+    private int slot() {
+        return state.table.slotOf("s");
+    }
+
     private boolean isOut() {
-        return state.table.has(0, SensorTable.ANSWERED_OUT);
+        return state.table.has(slot(), SensorTable.ANSWERED_OUT);
     }
 
     private void answer(Ending ending, long ageMillis) {
@@ -139,15 +233,15 @@ class ServiceOrderTest {
                 .setRules(rules)
                 .setSeq(++seq)
                 .setEnding(ending)
-                .setValue(12)
+                .setValue(60)
                 .setAgeMs(ageMillis)
                 .build();
         if (reported) {
-            Readings.learnReport(state, 0, close, nowMillis);
+            Readings.learnReport(state, slot(), close, nowMillis);
         } else {
             Readings.learnAnswer(
                     state,
-                    0,
+                    slot(),
                     close,
                     OpenCharge.newBuilder().setChargedAtMs(nowMillis).build());
         }
