@@ -6,8 +6,10 @@ import java.util.function.Consumer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.protocol.Radio;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gauge takes a sample, is moved or becomes another kind, and goes on answering with that sample. */
 class StoredSampleAfterMoveTest implements Radio {
@@ -37,6 +39,24 @@ class StoredSampleAfterMoveTest implements Radio {
 
         sampledMillis = cluster.sim.nowMillis();
         assertThat(read(nudged).reading()).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail("a tombstone does not keep the time of a move: journal/bug-history-follows-move.md")
+    void shouldNotTakeItAfterADeletionEither() {
+        cluster.radios = _ -> this;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        cluster.await(cluster.registry().put(Sensor.of("r", "river-gauge", "north", 51.5, -0.12)));
+        sampledMillis = cluster.sim.nowMillis();
+        cluster.runSeconds(30);
+        Sensor moved = Sensor.of("r", "river-gauge", "north", 52.5, -0.12);
+        cluster.await(cluster.registry().put(moved));
+
+        cluster.await(cluster.registry().delete("r"));
+        cluster.await(cluster.registry().put(moved));
+
+        assertThat(read(moved).reading()).isNull();
     }
 
     private Registered read(Sensor sensor) {

@@ -336,7 +336,9 @@ final class Registrar {
             return invalid(problem);
         }
         long lastReadMillis = state.contents.forecaster().lastReadMillis(slot);
-        if (sparesUndated && Misdating.isUndated(state, slot)) {
+        // With no reading, the date is that of a move. Older logs give a move none.
+        boolean moved = table.seq(slot) == 0 && table.takenAtMillis(slot) > 0;
+        if (moved || (sparesUndated && Misdating.isUndated(state, slot))) {
             model = Habits.aloneUnlessReadAfter(state.contents.kind(), model, table.takenAtMillis(slot));
         }
         state.contents.forecaster().uploadModel(slot, model);

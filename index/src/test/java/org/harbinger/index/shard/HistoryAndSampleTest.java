@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Fitter;
@@ -9,11 +10,16 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.History;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.ModelUpload;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.RowResult;
+import org.harbinger.index.shard.wire.UploadModels;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
 class HistoryAndSampleTest {
@@ -76,6 +82,33 @@ class HistoryAndSampleTest {
         answer(sample(300_000).setRules(2), END_MILLIS + 1_000);
 
         assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS - 299_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1800000030000, false", "1799999970000, true", "0, true"})
+    void aHistoryIsEvidenceOnlyIfItEndsAfterAMoveOfKnownTime(long movedMillis, boolean evidence) {
+        ByteString model = ByteString.copyFrom(forecaster.exportModel(0));
+        Registration.Builder row = Registration.newBuilder()
+                .setId("s")
+                .setVersion(2)
+                .setGateway("g")
+                .setLat(0.1)
+                .setReadsPerHour(30);
+        new Registrar(state, 0)
+                .place(Place.newBuilder().addRows(row).setAtMs(movedMillis).build());
+
+        List<RowResult> results = new Registrar(state, 0)
+                .upload(UploadModels.newBuilder()
+                        .setSparesUndated(true)
+                        .addRows(ModelUpload.newBuilder()
+                                .setId("s")
+                                .setVersion(1)
+                                .setModel(model))
+                        .build());
+
+        assertThat(results.getFirst().getModelVersion()).isOne();
+        assertThat(forecaster.lastReadMillis(state.table.slotOf("s")))
+                .isEqualTo(evidence ? END_MILLIS : Long.MIN_VALUE);
     }
 
     private static Close.Builder sample(long ageMillis) {
