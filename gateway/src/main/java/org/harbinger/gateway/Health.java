@@ -30,6 +30,9 @@ final class Health {
     private static final Pattern PARTS = holding("docks|bikes|slots|mqtt");
 
     private static final Pattern BROKEN = holding("broken|faulty|defective|malfunctioning|bad|failed|failures");
+    /** Beside one of these, it is the counting that has failed. */
+    private static final Pattern COUNTING =
+            holding("read|reads|reading|readout|measurement|sample|sensor|detector|bus|poll|query|scan|data|value");
 
     /** What the keys that lead to a member are about. */
     private enum Subject {
@@ -156,6 +159,7 @@ final class Health {
         boolean whole = ofTheDevice && WHOLE_DEVICE_KEY.matcher(key).matches();
         if (reports && (member.isString() || (member.isNumber() && key.matches("(.*_)?(status|code)")))) {
             noteStatus(textOf(member), whole, whole && STATUS_KEY.matcher(key).matches());
+            faulty |= subject == Subject.PARTS && key.matches("(.*_)?status") && isFault(textOf(member));
             doubtful |= member.isNumber() && member.numberValue().doubleValue() < 0;
         } else if (member.isString() && !NAME_KEY.matcher(key).matches()) {
             noteText(textOf(member));
@@ -176,9 +180,11 @@ final class Health {
             return Subject.READING;
         }
         boolean listsThem = member.isArray() && ofParts && !FAULT.matcher(key).matches();
-        boolean countsBroken =
-                (member.isNumber() || member.isArray()) && BROKEN.matcher(key).matches();
-        return listsThem || countsBroken ? Subject.ASIDE : Subject.PARTS;
+        boolean countsBroken = (member.isNumber() || member.isArray())
+                && BROKEN.matcher(key).matches()
+                && !COUNTING.matcher(key).matches();
+        boolean oneOfThem = member.isObject() && key.matches("\\d+");
+        return listsThem || oneOfThem || countsBroken ? Subject.ASIDE : Subject.PARTS;
     }
 
     /** A key whose member says yes; {@code surely} if it does so plainly, and of the whole device. */
@@ -205,13 +211,16 @@ final class Health {
 
     private void noteStatus(String status, boolean ofTheDevice, boolean ofItsService) {
         boolean off = OFF.matcher(status).matches();
-        boolean fault =
-                FAULT.matcher(status).matches() || FAULTY_STATUS.matcher(status).matches();
+        boolean fault = isFault(status);
         outOfService |= off && ofItsService;
         faulty |= fault && ofTheDevice;
         old |= OLD.matcher(status).matches();
         doubtful |= off || fault || DOUBTFUL_STATUS.matcher(status).matches();
         noteText(status);
+    }
+
+    private static boolean isFault(String status) {
+        return FAULT.matcher(status).matches() || FAULTY_STATUS.matcher(status).matches();
     }
 
     private void noteText(String text) {

@@ -1,0 +1,15 @@
+# A dock that said that its count had failed was rejected for the 0
+
+**How it showed.** A tester, on a real server and gateway, had a dock answer `{"value": 0, "bikes_status": "error"}`. The 0 was learnt, and the dock rejected. aa481e6 takes that for no reply. Both learnt the 0 beside `"bikes_read_failed": 1`.
+
+**Cause.** Only the whole device's status could be a fault. And any number beside `bikes` and `failed` passed for [a count of broken bikes](bug-bikes-invalid-learnt.md).
+
+**Fix.** A faulty status of the docks, bikes or slots as a whole is no reply. So is a number under a key that also names the counting, such as `read`, `bus` or `sensor`. An object under a number, as in `"docks": {"3": {...}}`, is one entry of a list, and only raises doubt.
+
+**What failed first.** The first attempt passed.
+
+**Test.** Seven new cases of `MoreRemarksTest` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** `"mqtt_status": "error"` beside a good value now silences a device too. The tester saw four more replies silence one that aa481e6 verifies, and they were left so: `"broken_docks": "1"`, `"broken_bikes": {"electric": 1}`, `"docks_with_errors": 1` and `"fault_threshold_c": 80`.
