@@ -73,8 +73,10 @@ final class Paging {
     /** The page's number as its links, or else the page before it, imply it. Negative if nothing does. */
     private long impliedNumber = -1;
 
-    /** Whether this document's link to the next page has given its number. A first page may be its own previous. */
-    private boolean numberedByNext;
+    /** The numbers in this document's links. Negative if there is none. */
+    private long linkedNext = -1;
+
+    private long linkedPrevious = -1;
 
     /** The number that the document before this one stated. Negative if it stated none. */
     private long numberBefore = -1;
@@ -171,7 +173,8 @@ final class Paging {
         recordsHere = 0;
         newHere = 0;
         totalHere = 0;
-        numberedByNext = false;
+        linkedNext = -1;
+        linkedPrevious = -1;
         numberBefore = numberHere;
         numberHere = -1;
         offsetHere = -1;
@@ -236,10 +239,11 @@ final class Paging {
         }
         Matcher linked = LINKED_PAGE.matcher(text);
         if (NEXT.matcher(plain).matches() && linked.find()) {
-            impliedNumber = countIn(linked.group(1)) - 1;
-            numberedByNext = true;
-        } else if (PREVIOUS.matcher(plain).matches() && linked.find() && !numberedByNext) {
-            impliedNumber = countIn(linked.group(1)) + 1;
+            linkedNext = countIn(linked.group(1));
+            impliedNumber = numberByLinks();
+        } else if (PREVIOUS.matcher(plain).matches() && linked.find()) {
+            linkedPrevious = countIn(linked.group(1));
+            impliedNumber = numberByLinks();
         }
         if ((MORE.matcher(plain).matches() && yes) || (LAST.matcher(plain).matches() && text.equals("false"))) {
             more = name + "=" + text;
@@ -264,6 +268,12 @@ final class Paging {
         ended |= (GOES_ON.matcher(plain).matches() && text.equals("false"))
                 || (LAST.matcher(plain).matches() && text.equals("true") && !plain.equals("done"));
         next = ended ? null : next;
+    }
+
+    /** A first page may be its own previous, and a last page its own next. */
+    private long numberByLinks() {
+        boolean ownNext = linkedPrevious > 1 && linkedNext == linkedPrevious + 1;
+        return linkedNext < 0 || ownNext ? linkedPrevious + 1 : linkedNext - 1;
     }
 
     /** Takes in a title or a comment, such as "Page 1 of 3". */

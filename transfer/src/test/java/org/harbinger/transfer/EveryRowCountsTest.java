@@ -215,6 +215,9 @@ class EveryRowCountsTest {
         9 | 'total':3,'page':1 ab; 'total':4,'page':2 cd; 'total':5,'page':1 efg; 'total':5,'page':2 hi
         0 | 'total':3,'page':1 ab; 'total':4,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
         0 | 'total':4,'page':1 ab; 'total':3,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
+        0 | 'next':'?page=2','has_more':true ab; 'next':'?page=3','prev':'?page=2','has_more':false e
+        0 | 'next':'?page=2','has_more':true ab; 'prev':'?page=2','next':'?page=3','has_more':false e
+        5 | 'next':'?page=2' ab; 'next':'?page=3','prev':'?page=1' cd; 'next':'?page=3','prev':'?page=2','has_more':false e
         0 | 'total':5,'page':1 ab; 'total':5,'page':1 cd; 'total':5,'page':3 e
         0 | 'total':4,'next':'?page=2','prev':'?page=1' ab; 'total':4,'next':'?page=2','prev':'?page=1' cd
         """)
