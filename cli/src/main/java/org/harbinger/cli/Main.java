@@ -84,7 +84,8 @@ public final class Main {
         int exit = tree(named.isEmpty() ? withOwn(added) : named)
                 .setOut(new PrintWriter(Terminal.RAW_OUT, true, Terminal.RAW_OUT.charset()))
                 .execute(args);
-        if (Terminal.lostOutput()) {
+        // A reader such as grep -q or head leaves once it has what it wants. But a key's secret is shown only once.
+        if (Terminal.lostOutput() && (!Terminal.outputIsPipe() || named.contains(KeysCommand.class))) {
             System.err.println("harbinger: could not write to standard output; what the command changed stays changed");
             System.exit(CommandLine.ExitCode.SOFTWARE);
         }

@@ -18,6 +18,7 @@ final class Terminal {
     static final PrintStream RAW_ERR = System.err;
 
     private static final int FILE_TYPE_MASK = 0xF000;
+    private static final int PIPE = 0x1000;
     private static final int CHARACTER_DEVICE = 0x2000;
 
     private Terminal() {}
@@ -34,10 +35,18 @@ final class Terminal {
         return RAW_OUT.checkError();
     }
 
+    static boolean outputIsPipe() {
+        return hasType(Path.of("/dev/stdout"), PIPE);
+    }
+
     /** Unlike {@link System#console}, it does not ask that standard input be a terminal too. */
     static boolean mayBeOne(Path file) {
+        return hasType(file, CHARACTER_DEVICE);
+    }
+
+    private static boolean hasType(Path file, int type) {
         try {
-            return ((int) Files.getAttribute(file, "unix:mode") & FILE_TYPE_MASK) == CHARACTER_DEVICE;
+            return ((int) Files.getAttribute(file, "unix:mode") & FILE_TYPE_MASK) == type;
         } catch (IOException | UnsupportedOperationException _) {
             return false;
         }

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -109,6 +110,29 @@ class LostReplyTest {
             assertThat(process.onExit().join().exitValue()).as(said).isOne();
             assertThat(said).contains("could not write to standard output");
         }
+    }
+
+    /** As in {@code status | grep -q healthy}. */
+    @Test
+    void aReaderThatHasLeftFailsOnlyACommandWithASecret(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder)) {
+            assertThat(exitWithNoReader(server, "kinds")).isZero();
+            assertThat(exitWithNoReader(server, "keys", "put", "app", "--queries-per-s", "5"))
+                    .isOne();
+        }
+    }
+
+    private static int exitWithNoReader(OneServer server, String... args) throws IOException {
+        ProcessBuilder command = Launched.builder(
+                Main.class, Map.of("HARBINGER_TOKEN", server.token, "HARBINGER_URL", server.url), args);
+        List<String> held = new ArrayList<>(List.of("sh", "-c", "read _; exec \"$@\"", "sh"));
+        held.addAll(command.command());
+        Process process = command.command(held)
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        process.getInputStream().close();
+        process.getOutputStream().close();
+        return process.onExit().join().exitValue();
     }
 
     @Test
