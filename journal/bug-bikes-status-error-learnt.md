@@ -8,7 +8,8 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** Seven new cases of `MoreRemarksTest` fail without the fix.
+**Test.** Seven new cases of `MoreRemarksTest` fail without the fix. On a real server, the tester's replies above now count as none.
+A fault in one entry of a list, as in `"bikes": [{"error": "counter unreadable"}]`, is still taken for one bike's, so the 0 beside it is learnt, as on aa481e6.
 
 **Checked.** Not yet.
 

@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `HistoryAndSampleTest.aHistoryIsEvidenceOnlyIfItEndsAfterAMoveOfKnownTime` fails without the fix.
+**Test.** `HistoryAndSampleTest.aHistoryIsEvidenceOnlyIfItEndsAfterAMoveOfKnownTime` fails without the fix. The tester's script leaves its 3 docks unchecked on a real server.
 
 **Checked.** Not yet.
 

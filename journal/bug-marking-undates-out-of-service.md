@@ -10,7 +10,7 @@ A word of unknown age is stored as exactly ten years older than its arrival. No 
 
 **What failed first.** The first attempt passed.
 
-**Test.** In `ServiceOrderTest`, `anEditLeavesTheWordItsDate`, `aWordOfUnknownAgeStandsAgainstSamplesFromBeforeItWasHeard` and `alsoBetweenOlderWordsThatHaveDates` fail without the fix.
+**Test.** In `ServiceOrderTest`, `anEditLeavesTheWordItsDate`, `aWordOfUnknownAgeStandsAgainstSamplesFromBeforeItWasHeard` and `alsoBetweenOlderWordsThatHaveDates` fail without the fix. In the tester's script, on a real server, neither kind of dock matches now.
 
 **Checked.** Not yet.
 

@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** Two new cases of `EveryRowCountsTest.oddPagesLoadIfTheyHoldEveryRecord` fail without the fix.
+**Test.** Two new cases of `EveryRowCountsTest.oddPagesLoadIfTheyHoldEveryRecord` fail without the fix. A real server refuses the tester's file.
 
 **Checked.** Not yet.
 

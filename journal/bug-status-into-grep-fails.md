@@ -8,7 +8,7 @@
 
 **What failed first.** Writing the status in one piece was begun, and dropped, since it would mend only that command. A first test, which closed the pipe after one byte, passed without a fix.
 
-**Test.** `LostReplyTest.aReaderThatHasLeftFailsOnlyACommandWithASecret` fails without the fix.
+**Test.** `LostReplyTest.aReaderThatHasLeftFailsOnlyACommandWithASecret` fails without the fix. The tester's script passes, 5 times of 5.
 
 **Checked.** Not yet.
 
