@@ -11,6 +11,6 @@ A history that ends over a minute after the probe began, or that is marked as ou
 
 **Test.** Two cases of `HistoryAndSampleTest` fail without the fix. In the tester's script all 5 gauges now stay rejected.
 
-**Checked.** Not yet.
+**Checked.** A tester uploaded models on three real servers. An older sample left 3 of 3 docks rejected, and a later one was taken in 3 of 3. A stored "out of service" from ten minutes before the history's end still rejected 3 of 3, in one run.
 
 **Cost.** A device whose samples lag its imported history shows no `reading` until it has a later one.
