@@ -10,6 +10,6 @@
 
 **Test.** `DeviceRadioTest.anAgeCountsInATrailerToo` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester sent 15 chunked replies through a real gateway and server. None of the 9 with an age, an old date, a cache hit or a warning in a header or trailer was verified, where aa481e6 verified 7. The 6 with a harmless trailer or none were verified.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** The last three tests of `client.test.js` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester sent 14 odd values of `wait_ms` to a real server, and each got an answer or the server's 400. The two ids got their 400, while `...`, `a/..` and `%2e` were estimated, and the command showed both `.` and `..`. A `timeoutMs` that is no number, `"3s"`, still fails with "no server answered in time".
 
 **Cost.** JavaScript still cannot estimate a sensor with either id. Searches list it.

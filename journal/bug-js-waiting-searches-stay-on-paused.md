@@ -10,6 +10,6 @@
 
 **Test.** "leaves it too if it answered another search" in `client.test.js` fails without the fix. In one run each of the tester's script, at 100 and 200 searches a second, none of 3,600 failed.
 
-**Checked.** Not yet.
+**Checked.** A tester ran the script on three real servers, pausing one, with waits of 1, 3 and 4 s at 100 or 200 searches a second. All 4,800 answers were complete, and the slowest took 4.6 s.
 
 **Cost.** As for the earlier fix.

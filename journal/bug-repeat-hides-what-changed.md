@@ -10,6 +10,6 @@
 
 **Test.** `aKeyThatWasRevokedIsNotCalledUnknownThoughTheFirstReplyIsLost` and `anImportThatIsRefusedPartWaySaysThatSomeWasSaved`, in `LostReplyTest`, fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester dropped a real server's first reply to the removal of a key, a kind, a gateway and a sensor. All four said that the thing was gone, and a second run said that there was none. An import that a 401 stopped said that at least 40,000 rows were saved, and 40,000 were; one with a wrong token from the start claimed none.
 
 **Cost.** None. A misspelt name gets the same doubtful message if the first server asked was down.

@@ -10,7 +10,7 @@
 
 **Test.** Five cases of `EveryRowCountsTest.oddPagesLoadIfTheyHoldEveryRecord` fail without the fix, and four more guard what must still be refused. On a real server those files of the tester's load, and the earlier script for first pages still passes.
 
-**Checked.** Not yet.
+**Checked.** A tester imported 39 files of pages into a real server, and the five that the fix names loaded. Five whole files that aa481e6 loads were refused in both of two runs: four where a listing grew and its pages state no number, and two listings with equal totals that share a station. Pages 1 and 3 with no total loaded without page 2, when the last linked to itself and said `has_more: false`.
 
 **Cost.** Two first pages of different lengths load as one listing, if the longer comes first and they make up their common total exactly.
 These still need `--allow-partial`: a listing whose last page is full and repeats a place; one with more records than it states to the end; and one that shrank and holds fewer than its first total, since a record may then have slipped between two pages.
