@@ -8,6 +8,6 @@
 
 **Test.** `RestoreTest.shouldSpendTheBudgetsOfSensorsThatMoveMeanwhile` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** On three real servers, a tester changed the kinds of 640 sensors without a pause, in 1,956 loads, while the cluster's own backup was restored. Each had 3 reads left before, and none had any afterwards. That was one run, and the script was not run without the fix.
 
 **Cost.** A sensor that moves from a shard which a recovery left alone, into one that it forced, counts as spent once.

@@ -18,7 +18,8 @@ The first case's test fails without the fix. Two more show that the word counts 
 
 On three real servers, in one run, the map waited beside such a copy and refused a write, and went on at the word.
 
-**Checked.** Not yet.
+**Checked.** A tester started three real servers on folders from before a recovery, once each with a shared credentials folder, a read-only one and a copied one, and all 365 writes were refused; with no mark, writes were taken.
+After the operator's word the mark came down, and neither that cluster nor a new one on the marked credentials waited after a stop of 37 s. A recovery with a read-only folder finished and logged the warning, and the mark was there 6 s after the folder became writable.
 
 **Cost.** A file beside the credentials after a recovery, and a field in the servers' reply about the map. A server that cannot write it logs a warning.
 
