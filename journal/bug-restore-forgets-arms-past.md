@@ -23,6 +23,7 @@ Assuming the worst of every sensor needs no field, but would leave each one with
 
 One of the tester's two scripts was run again, for 1,000 s: the four offenders were still named, and got a cancel and no arm.
 
-**Checked.** Not yet.
+**Checked.** On a real server, a tester lowered the budgets of 8 scripted docks, lost the cancels of 4, and had 2 more break their arms. All 10 had their `liabilities` after a restore into a new cluster, and through resuming the gateway, a second restore, a new registration and a restart; `status` still named both offenders.
+The 8 kept them through a backup of that backup's cluster too, but lost their debts if they were registered before the restore, as said above. Contacts were not watched for an hour, and abandoned arms were not tried.
 
 **Cost.** A field in a sensor's state. The debt counts from the restore, however old the backup is, and a sensor with such an arm is unread for 61 minutes.
