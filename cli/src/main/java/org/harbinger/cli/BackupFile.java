@@ -159,6 +159,9 @@ final class BackupFile {
             if (head.path("format").asInt(0) != FORMAT || !PARTS.stream().allMatch(head::hasNonNull)) {
                 throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
             }
+            if (PARTS.stream().flatMap(part -> head.path(part).valueStream()).anyMatch(JsonNode::isNull)) {
+                throw new IOException(file + " is damaged: a list in its first line holds a null");
+            }
             StringBuilder batch = new StringBuilder();
             int count = 0;
             for (String line = lines.readLine(); line != null || count > 0; line = lines.readLine()) {
@@ -175,7 +178,7 @@ final class BackupFile {
             JsonNode origin = ((ObjectNode) head).remove(ORIGIN);
             return new Head(
                     Json.MAPPER.treeToValue(head, Catalog.class),
-                    origin == null ? Origin.UNKNOWN : Json.MAPPER.treeToValue(origin, Origin.class));
+                    origin == null || origin.isNull() ? Origin.UNKNOWN : Json.MAPPER.treeToValue(origin, Origin.class));
         } catch (ZipException | EOFException | JacksonException damaged) {
             throw new IOException(file + " is damaged, cut short or not a backup", damaged);
         }

@@ -54,13 +54,11 @@ class RestoreMishapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the first line's origin is not checked", withExceptions = AssertionError.class)
     void aNullOriginIsTakenOrRefusedCleanly() throws IOException {
         assertTakenOrRefusedCleanly(head -> head.putNull("origin"));
     }
 
     @Test
-    @ExpectedToFail(value = "the first line's lists are not checked", withExceptions = AssertionError.class)
     void aNullKindIsTakenOrRefusedCleanly() throws IOException {
         assertTakenOrRefusedCleanly(head -> head.withArray("kinds").addNull());
     }
