@@ -2,7 +2,7 @@
 
 Nineteen testers, all models, worked on real processes on 2027-01-06, in two hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
 Each bug's file says who found it, and what a tester made of its fix. **The second hunt still found new bugs in every part,** several in fixes of the same hour.
-Two finds undid an acknowledged write: [a stop that looked short](bug-stop-looks-short.md) and [a pipelined write](bug-pipelined-write-undoes-later.md).
+Four finds undid an acknowledged write: [a stop that looked short](bug-stop-looks-short.md), [a pipelined write](bug-pipelined-write-undoes-later.md), [stamps ahead of the clock](bug-write-stamps-run-ahead.md) and [a write that changed nothing](bug-unstamped-no-change-write.md).
 
 ## Leads that nobody has followed
 
@@ -14,10 +14,13 @@ None is a find: each was read from the code, or seen once.
 | | A slow leader kept its groups for 12 s while a follower was also paused or restarted. |
 | | A former gateway that always answers `BUSY`, while its status shows room, may keep a sensor unread. |
 | Recovery | A forced recovery may put a replacement shard on one server while the others are draining or full. |
+| Readings | A stored "out of service" that is older than an uploaded history still rejects: 3 of 3 sensors, in one run. |
 | Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
+| | A restore of the own backup that is killed part-way may leave a gateway paused that it added again. |
 | | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
 | | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
 | Clients | At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. A write whose reply is withheld on an open connection fails after 35 s, though it was saved. |
+| | The map's timer for expiry ignores counted matches. `timeoutMs: "3s"` fails with "no server answered in time". |
 | Gateway | `X-Cached: HIT`, `X-Cache-Hits: 3`, the key `20270106`, `"down": "3 hours"` and `"system": {"down": 1}` still verify. A reply with the key `junction-1` no longer does. |
 | Import | `# T/K`, `# air_temperature_K` and `nmol mol-1` are learnt unconverted. `uncertainty (K)`, `in Kelvin Hall`, the footer `Version,2,2026` and a `lat_ref` of `48.0` refuse a good file. The row `z,48,81,` is stored at 48, 81. |
 
@@ -29,6 +32,6 @@ None is a find: each was read from the code, or seen once.
 | `Survey` keeps its witnesses after a later `Doubt`. | By reading: they are named only once a recovery is ruled out, and none can then write off a server that answers. |
 | An unusable CoAP report leaves a sensor surer than silence does. | By reading: the arm ends, and the sensor has its plain forecast until it is tried again. |
 
-## A test that failed once
+## A test that fails on a crowded machine
 
-`TrialTest` runs on real time. It failed once, with 2 of 799 answers incomplete, while the machine's load was about 150 on 32 cores. Neither it nor the system was changed for that, and it passed in every later run.
+`TrialTest` runs on real time. It has failed twice, with 2 and then 1 of 799 answers incomplete, while the machine's load was about 150 and then 60 to 100 on 32 cores. Neither was traced, and neither it nor the system was changed for that.
