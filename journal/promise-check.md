@@ -28,10 +28,17 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 13 | ac5bd176 | 6206 | 3 | `mix:30,recovery` | 4 | 45% | 23 | 4,825 | 8,259 | P36 (5) |
 | 14 | 902762ad | 6301 | 5 | Default | 31 | 29% | 346 | 34,450 | 45,972 | P29 (1), P36 (1,235), P52 (2), P77 (1) |
 | 15 | 902762ad | 6302 | 3 | `calm:900,storm:1500,storm:1850`, `--load 0.2` | 73 | 69% | 3 | 13,139 | 146,298 | P36 (2,931 as listed; 18 of the narrower checks), P52 (20) |
+| 16 | f6870dc7 | 6303 | 3 | `lone:400,each-rough,export,calm:300,rough:200,calm:300,each,leases:45,lone:400,mix:150,calm:300,lone:400,rough:100,calm:150,lone:200,return` | 64 | 56% | 320 | 64,098 | 119,833 | **P4 and P43 (1)**, P29 (8), P36 (3,781 as listed; 3 of the narrower checks) |
+| 17 | ed382a92 | 6304 | 3 | `each-rough,recovery,rough:100,restore,leases:60,return`, `--load 0.25` | 14 | 20% | 76 | 4,223 | 11,456 | P36 (18) |
+| 18 | 00dce6fa | 6305 | 5 | `each-rough,leases:45,mix:170,recovery,lone:90,shard-loss,rough:130,restore,mix:100` | 20 | 29% | 198 | 20,302 | 31,486 | P36 (447) |
+| 19 | 8676681f, with the fix for run 16 | 6306 | 3 | `each-rough,rough:200`, `--load 0.3` | 8 | **7%** | 66 | 2,363 | 14,420 | P36 (85) |
+| 20 | a08ae3a4 | 6307 | 5 | `shard-loss,restore,recovery` | 5 | 23% | 8 | 3,575 | 9,204 | P36 (1) |
 
-**Since run 0, no run has lost an acknowledged write or broken one of the five promises.**
+**Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of the five promises.
+Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
+So are runs 19 and 20, on the two sets of fixes that came after run 18. No run had both.
 
 Runs 8 to 13 are by a second independent check, and later ones by a third. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
 
@@ -41,6 +48,7 @@ One of seed 6203 on 7adc9066 was stopped after 9 s, before any fault, to wait fo
 Run 2 is the first to test the hourly budget (P3). It had 13,274 cases: 801 sensors reached exactly 30 contacts in an hour, and none 31.
 It shared its cores with other work, so its time bounds say little.
 Run 15 repeats it after the changes to arms and ledgers, with two storms and 2,047 sensors that reported. It had 13,696 cases: 685 sensors reached exactly 30, and none 31. The most for one that reported was 28.
+Run 16 tests it across failovers, in 4,297 cases. Faults slow the ledgers, so no sensor had over 28.
 
 `lease-place-check.py`, a separate script that looks for a read under a lease that overlooks a reading, ran for 60 s on 4acad6b5: in 382,966 looks and 809 readings, no number went back.
 
@@ -66,6 +74,11 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 13 | P3, P26, P29, P32, P34, P37 to P39, P52 to P54, P57 to P60, P62 to P64, P78 |
 | 14 | P3 |
 | 15 | P26, P29, P38, P53, P54, P57 to P64, P78 |
+| 16 | P38, P52, P53, P59, P62 to P64, P78. It did exercise P49. |
+| 17 | P3, P26, P34, P38, P52 to P54, P58 to P60, P62, P78 |
+| 18 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
+| 19 | P3, P26, P34, P38, P39, P52 to P54, P58 to P64, P78 |
+| 20 | P3, P26, P34, P37 to P39, P52 to P54, P57 to P60, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -93,12 +106,17 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | Trial | P43 | Eight writes got a 503 within a second of their server's last pause. | A fault of the new stage, which called the cluster calm at once. The manual says that a server refuses writes then. That fault then lasted a second longer, until [a review](#reviews-of-changed-tests). |
 | 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **[A bug](bug-moved-arm-report-unpaid.md), fixed before run 13.** It needed no fault. A report went to the shard in which its sensor was armed, so after a move to another, no ledger paid for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. On 9600921f it was none of 8, and none of 23. |
 | 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bug-power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
-| 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **A bug.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
+| 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **[A bug](bug-handover-beside-silent-member.md), fixed before run 18.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
 | 14, 15 | P52 | After a kill of all, 2 and 20 pages were not whole over 10 s after every server listened. | Most likely a lack of CPU: no core was idle, and run 15 had two for three servers. One of run 14's was a reset connection, which was not traced; a server resets one whose verified rows run out as they are sent. |
 | 14 | P77 | One sensor was read again after 4.96 s. | As in run 5: just after the start, with no core idle. |
 | 15 | P36 | Five of 2,912 cancels through a former gateway followed one that was answered. | **Open, and harmless to budgets.** In the four that were traced, the sensor was moved within a second of the first cancel, so its confirmation was probably lost. |
 | 15 | P36 | Five silent sensors were read 13 times through former gateways at which they never had `reports`. | As in run 2. |
 | 15 | P28 | One page of 134,973 was incomplete, which is within the 0.1%. | It came within a second of the cluster's turning healthy, with no core idle. |
+| 16 | P4, P43 | A server had just woken from a short pause. It acknowledged a removal that changed nothing, and an abandoned registration that had come 10 ms before was then saved. | **[A bug](bug-unstamped-no-change-write.md), fixed after run 18.** The removal left no stamp. A directed run undid 31 of 534 after a pause of 0.85 s, and none of 438 without one. With the fix it was none of 409. |
+| 16 | P29 | Three pages were incomplete while another server was paused again and again. | As in runs 9, 10 and 12. Runs 17 to 19 came after [a fix for slow servers](bug-slow-server-spoils-answers.md), had that fault alone once each, and passed. |
+| 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **Open.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
+| 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **Open, not traced.** The cores were over half idle. |
+| 16 | P36 | Three of 3,771 cancels followed one that was answered. | Not traced; probably as in run 15. |
 
 ## What earlier checks saw once
 
@@ -163,7 +181,7 @@ in a copy without the changes to removals and clocks. The rest were read.
 | The gateway's tests, from c081d1c4 to 902762ad | As strict | Cases were only added, but for those in the row on `SharedEndpointTest`. `MessageIdsTest.aFloodOfReadsTakesNoIdFromArmsOrFromAnotherDevice` has the case that was missing there. `DeviceRadioTest`'s helper keeps its 4 s and its assertions. |
 | The page's test waits for a function in place of a string | As strict | It asks the same. |
 | `MisdatedEvidenceTest.shouldLeaveAnUploadedModelAsItIs` | As strict on wrong ages; **gives up one true age** | A lone server cannot tell that case from one in which the age is wrong. The model's bytes must now stay too. |
-| `StoredOutOfServiceTest` lets a reading stand against an older word | **Weaker** as first written | It also did so for a word of unknown age. On a real server and gateway, five docks that said "out of service" with no usable date were then matches at 0.9995; on 902762ad they were unchecked. |
+| `StoredOutOfServiceTest` lets a reading stand against an older word | **Weaker** as first written; mended | It also did so for a word of unknown age. On a real server and gateway, five docks that said "out of service" with no usable date were then matches at 0.9995; on 902762ad they were unchecked, and on 00dce6fa they are again. |
 
 ## Promises that the check never exercises, or barely
 

@@ -47,4 +47,6 @@ Then one server was wiped, and all were killed.
 | The old backup, in a new cluster | Whole, and a revoked key stayed revoked |
 | Eight listings from each release, begun before moves, a split and the upgrade | Each went on with exactly the sensors of its first page |
 
+A second upgrade, to 00dce6fa with the old servers killed, gave the same result in all but the last row, which was not repeated.
+
 Not tried: the JavaScript client of aa481e6, and its reference gateway with real armed devices.
