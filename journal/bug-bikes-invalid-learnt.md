@@ -12,4 +12,4 @@
 
 **Checked.** A tester reran the script twice on a real server and gateway, with 16 more faults beside a 0. The script's own faults were silenced, but 7 of the 16 were learnt and the dock rejected, among them `"bikes_read_failed": 1` and `"bikes_status": "error"`, which aa481e6 takes for no reply. A good value beside `"broken_docks": "1"` or `"fault_threshold_c": 80` counts as silent, where aa481e6 verifies it.
 
-**Cost.** A device that reports an error of its MQTT uplink beside a good value counts as silent.
+**Cost.** A device that reports an error of its MQTT uplink beside a good value counts as silent. [A later fix](bug-bikes-status-error-learnt.md) covers more such replies, and silences a few more.

@@ -12,4 +12,4 @@
 
 **Checked.** A tester ran 12 commands with their output on a full device, and one with it closed, beside a real server: all exited with 1 and said why. But under `pipefail`, `status | grep -q healthy` exited with 1 on a healthy server 8 times of 8, where aa481e6 exited with 0 in 5 of 5.
 
-**Cost.** A command that is piped into `head` may now exit with 1, as `export` did already.
+**Cost.** `keys` exits with 1 if its pipe's reader leaves early, as `export` did already. At first [every command did](bug-status-into-grep-fails.md).
