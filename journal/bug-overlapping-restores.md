@@ -12,6 +12,6 @@ A program that names no backup, as for 0.1.0, works as before. So does a file wi
 The tester's script passed when run again.
 
 **Checked.** A tester ran the first script again, and no complete answer was short. An interrupted restore stayed unfinished through another backup's, a cut copy and a restart.
-But a second run that could not read its file ended it, 2 times of 2, and the cluster gave complete answers with as few as 42,133 sensors of 60,000 (unreadable-file-ends-restore).
+But a second run that could not read its file ended it, 2 times of 2, and the cluster gave complete answers with as few as 42,133 sensors of 60,000 ([since fixed](bug-unreadable-file-ends-restore.md)).
 
 **Cost.** One more pass over the file. A restore exits with 1 while another backup's is unfinished, so after interrupting one file for another, run `restore --abandon`.

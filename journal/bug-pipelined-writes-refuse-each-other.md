@@ -9,6 +9,6 @@
 **Test.** `RevocationTest.shouldNotRefuseTheWritesOfALoneClientThatKeepsItsPipelineFull` failed without the fix. That depends on how the socket is read: two other shapes of it passed.
 
 **Checked.** A tester ran the first script again on a real server, and none of 2,000 writes was refused; nor were 249,583 from 200 connections with 30 unanswered each.
-But over 500 pipelined writes a second push the server's stamps ahead of its clock (write-stamps-run-ahead). After under 10 s of that, 35 of 40 later writes were refused, and after 30 s more an earlier write undid an acknowledged one in 6 tries of 6.
+But over 500 pipelined writes a second push the server's stamps ahead of its clock ([since fixed](bug-write-stamps-run-ahead.md)). After under 10 s of that, 35 of 40 later writes were refused, and after 30 s more an earlier write undid an acknowledged one in 6 tries of 6.
 
 **Cost.** Up to about 8 MB for an operator's connection whose socket is never empty, which no budget counts.

@@ -10,6 +10,6 @@
 
 **Test.** `BackupFilesTest.aRunThatCannotReadItsFileDoesNotEndAnEarlierRunsRestore` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** The tester ran the script again. After both runs that could not read the file, answers stayed incomplete, and two runs at once then restored all 60,000.
 
 **Cost.** If the reply to a restore's first request is lost and the file is damaged, answers stay incomplete until `restore --abandon`.

@@ -11,6 +11,6 @@ Only writes after a stall were uncertain, until [pipelined ones](bug-pipelined-w
 
 **Test.** `PrecedenceTest.shouldSaveNoStampAheadOfTheClockWhenManyUncertainWritesComeAtOnce` fails without the fix, on the false 503. It does not run the 30,000 writes that the loss needs.
 
-**Checked.** Not yet.
+**Checked.** The tester ran the script again on a real server. None of 40 later writes was refused, and the earlier write got its 503 in 6 tries of 6. In 90 more races, during pipelined registrations, removals or refused writes, the later write always stayed.
 
-**Cost.** A server takes at most 500 requests a second that are pipelined writes, or writes read after a stall. Others do not wait, and a bulk request counts once.
+**Cost.** A server takes at most 500 requests a second that are pipelined writes, or writes read after a stall. The tester had sent up to 4,500 before. Others do not wait, and a bulk request counts once.

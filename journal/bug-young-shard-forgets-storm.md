@@ -26,7 +26,8 @@ Log entries from before are learnt by their old rules (`LearningRules`). Over 20
 
 **Test.** `YoungShardStormTest` and `SecondReadingsTest`; each of the five fixes, taken out alone, fails a case. The rig lost 1,365 of 5,120 storms before, and 4 after, on new orders. The tester's script rejected nobody in 20 kinds.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script twice on a real server with ed1b7e08, and none of 20 kinds rejected any sensor. Nor did 18 more kinds, whose sensors went to between 0.13 and 100 times their level and were read up to three times.
+In 8 of those the storm then ended, or went as far again.
 
 **Cost.** Each figure is from one run of `stress` on one server, with these kinds alone, before and after. A whole day of docks gave the same report.
 

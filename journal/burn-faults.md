@@ -59,6 +59,7 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | With that fixed, and the private plan | 14000137, and 14000161 to 14000360 | All 201 passed. |
 | The same, with the usual plan | 10003501 on, stopped before the end of 400 and so not counted | The last failure was 10003673. It, 10003543 and 10003587 failed the average alone, as [10700024](#false-alarms) did. |
 | 902762ad | 10004001 to 10004400 | 399 passed. 10004380: [a split onto one server](bug-split-onto-one-server.md). |
+| 00dce6fa | 10004401 to 10004700 | 296 passed. 10004564, 10004639 and 10004677 failed the average alone, and do so on 902762ad too; they were not traced. 10004533 is [below](#false-alarms). |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 
@@ -69,3 +70,4 @@ A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a 
 | 10600014 | It failed on an early form of the oracles, and passes on 491b02c8 and on the commit before e467b011. A private plan of restores and removals gave the same failure in 2 of 16 seeds. In both, a sensor's removal was acknowledged, the lab waited for a second removal before it put both again, and a restore brought the first back meanwhile. The manual says that it does. | Allows a removed sensor if a restore ended after its removal began. Seeds with restores remove two at a time again. |
 | 10700024 | Run again on the commit before e467b011, with its probes counted each 100 s. Some shard had a leader for about 2,560 s of the 4,200, and about 2,160 s of that lay within 780 s after a recovery. Sensors without arms were read 260 s after each, then at 910 s if they got so far, and then each 130 s: as soon as their ledgers allow. | Unchanged, so such seeds still fail. Three more did: the ledgers of 10003587 allow 7.7 contacts an hour, and it had 7.6 against a floor of 9.0; 10003673 had 7.1 against 7.4; 10003543 had 5.3 against 6.0. A floor of three quarters of what the ledgers allow passed them. An independent check found it weaker, since a bug that keeps shards leaderless would lower its own bar, and it was dropped. |
 | 10003432 | After four misses a sensor gets a plain read, which leaves its arm alive. The arm then reported under its old number. The leader drops such a report, and no answer showed it. | Unchanged. It takes any probe that a sensor hears for the end of its arm, and the contact log does not say which probes carry one. |
+| 10004533 | On 00dce6fa, a recovery named a sensor as missing that the last backup lacked, so restores never made answers whole. The backup was right: the lab had removed that sensor 114 s before. Its editor must have put it again in the 10 s before the disaster, though that write was not logged. | Unchanged. The simulated operator only restores, and never registers a missing sensor again. |

@@ -12,11 +12,13 @@ None is a find: each was read from the code, or seen once.
 |---|---|
 | Searches | With two of five servers paused amid moves, incomplete counts of 12,000 sensors were 327 to 4,352 too high. That fits stale copies inside `missing`. |
 | | A slow leader kept its groups for 12 s while a follower was also paused or restarted. |
+| | Two paged listings amid paused servers had 47 sensors at old places, perhaps since their new shard was not current either. A lead passed between live servers 3.9 s into a pause. |
 | | A former gateway that always answers `BUSY`, while its status shows room, may keep a sensor unread. |
 | Recovery | A forced recovery may put a replacement shard on one server while the others are draining or full. |
 | Readings | A stored "out of service" that is older than an uploaded history still rejects: 3 of 3 sensors, in one run. |
 | Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
 | | A restore of the own backup that is killed part-way may leave a gateway paused that it added again. |
+| | A restore beside another once ended with "this server is overloaded", and answers stayed incomplete. |
 | | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
 | | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
 | Clients | At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. A write whose reply is withheld on an open connection fails after 35 s, though it was saved. |
