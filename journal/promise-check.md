@@ -33,6 +33,7 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 18 | 00dce6fa | 6305 | 5 | `each-rough,leases:45,mix:170,recovery,lone:90,shard-loss,rough:130,restore,mix:100` | 20 | 29% | 198 | 20,302 | 31,486 | P36 (447) |
 | 19 | 8676681f, with the fix for run 16 | 6306 | 3 | `each-rough,rough:200`, `--load 0.3` | 8 | **7%** | 66 | 2,363 | 14,420 | P36 (85) |
 | 20 | a08ae3a4 | 6307 | 5 | `shard-loss,restore,recovery` | 5 | 23% | 8 | 3,575 | 9,204 | P36 (1) |
+| 21, started by the author of some fixes | dc7a26bf | 6308 | 5 | `each-rough,mix:120,recovery,shard-loss,restore,mix:60` | 12 | 25% | 89 | 11,731 | 22,131 | P36 (313) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of the five promises.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -79,6 +80,7 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 18 | P3, P26, P38, P52 to P54, P58 to P60, P78 |
 | 19 | P3, P26, P34, P38, P39, P52 to P54, P58 to P64, P78 |
 | 20 | P3, P26, P34, P37 to P39, P52 to P54, P57 to P60, P78 |
+| 21 | P3, P26, P34, P38, P39, P52 to P54, P58 to P60, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
