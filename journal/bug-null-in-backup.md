@@ -11,6 +11,7 @@ Every answer then has `complete: false`, until `restore --abandon`. `backup` wri
 
 **Test.** `aNullOriginIsTakenOrRefusedCleanly` and `aNullKindIsTakenOrRefusedCleanly`, in `RestoreMishapsTest`. Without the fix each meets a `NullPointerException`, and then an incomplete answer.
 
-**Checked.** Not yet.
+**Checked.** A tester restored 11 backups, each with one null, on a real server. Three were taken and five refused cleanly, and answers stayed complete. A null inside an entry, for a kind's model or a key's name or hash, still ends in a stack trace, and leaves answers incomplete.
+What it found is open, and no fix has been tried. `RestoreMishapsTest.aNullKindModelIsTakenOrRefusedCleanly` is expected to fail.
 
 **Cost.** None.

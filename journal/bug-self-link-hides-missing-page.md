@@ -10,7 +10,8 @@
 
 **Test.** Two new cases of `EveryRowCountsTest.oddPagesLoadIfTheyHoldEveryRecord` fail without the fix. A real server refuses the tester's file.
 
-**Checked.** Not yet.
+**Checked.** A tester imported ten listings with no total, whose last page links to itself, on a real server. Five of the six that lacked a page were refused, but pages 0 and 2 of three loaded, as on aa481e6. Three of the four whole ones loaded; one whose first page is its own previous was refused, and aa481e6 loads such a file.
+What it found is open, and no fix has been tried. `aWholeListingWithNoTotalLoadsIfItsFirstPageIsItsOwnPrevious` and `pagesZeroAndTwoOfThreeAreRefused`, in `EveryRowCountsTest`, are expected to fail.
 
 **Cost.** None is known. The tester also found five whole files that aa481e6 loads, and that still need `--allow-partial`; no fix was tried. They are two listings of which one grew, paged by offsets or by links;
 one listing that grew, and links to itself or repeats offset 0; and two with equal totals that share a station.

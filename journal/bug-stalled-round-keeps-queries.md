@@ -19,6 +19,6 @@ The first failure's output is lost. So that it had this cause is inferred, and h
 
 **Test.** `UnconfirmedReadsTest` counts the queries that a stalled round still reaches: 100 of 100 without the fix, and none with it. `HeldUpLimitsTest` has the same heap, load and assertions.
 
-**Checked.** Not yet.
+**Checked.** A tester paused two of three real servers five times, for 0.4 s to over 8 s, while 12 clients searched on the third. All 41,977 answers counted all 2,000 sensors, 4,409 of them as incomplete, and the 4,787 afterwards were complete. The live heap stayed at 21 or 22 MB, but that server's own loops ran, so this does not reach the leak itself.
 
 **Cost.** 16 bytes for each read that has no lease. A stalled round still keeps 80 bytes for each read that gave up, where it kept over 1,000 here, and any rows. So a loop that stood still for many minutes under load could still fill a small heap. Removing that too needs a set of waiting reads for each round and loop, which reorders the tasks of every read without a lease.

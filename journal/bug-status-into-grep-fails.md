@@ -10,6 +10,6 @@
 
 **Test.** `LostReplyTest.aReaderThatHasLeftFailsOnlyACommandWithASecret` fails without the fix. The tester's script passes, 5 times of 5.
 
-**Checked.** Not yet.
+**Checked.** On a real server, under `pipefail`, a tester piped `status` and `keys` into `grep -q`, and `gateways` and `kinds` into `head -1`: 9 of 9 exited with 0. `status` into a full device, and `keys put` into a reader that had left, exited with 1.
 
 **Cost.** If a pipe's reader dies, only its own exit status shows that.

@@ -1,6 +1,6 @@
 # What the testers tried, and their leads
 
-Nineteen testers, all models, worked on real processes on 2027-01-06, in two hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
+Twenty testers, all models, worked on real processes on 2027-01-06, in two hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
 Each bug's file says who found it, and what a tester made of its fix. **The second hunt still found new bugs in every part,** several in fixes of the same hour.
 Four finds undid an acknowledged write: [a stop that looked short](bug-stop-looks-short.md), [a pipelined write](bug-pipelined-write-undoes-later.md), [stamps ahead of the clock](bug-write-stamps-run-ahead.md) and [a write that changed nothing](bug-unstamped-no-change-write.md).
 

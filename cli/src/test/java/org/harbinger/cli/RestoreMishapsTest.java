@@ -64,6 +64,13 @@ class RestoreMishapsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "the fields of an entry are not checked", withExceptions = AssertionError.class)
+    void aNullKindModelIsTakenOrRefusedCleanly() throws IOException {
+        assertTakenOrRefusedCleanly(head ->
+                head.withArray("kind_models").addObject().put("id", "bike-dock").putNull("model"));
+    }
+
+    @Test
     @ExpectedToFail(value = "the command cannot tell who paused a gateway", withExceptions = AssertionError.class)
     void aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused() throws IOException {
         try (OneServer heir = new OneServer(folder.resolve("heir"))) {

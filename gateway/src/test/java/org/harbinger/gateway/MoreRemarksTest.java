@@ -9,6 +9,7 @@ import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MoreRemarksTest {
     private static final long SENT = 1_800_000_000_000L;
@@ -240,6 +241,18 @@ class MoreRemarksTest {
             })
     void anyOtherStillSilences(String member) {
         assertThat(read(member)).as(member).isEqualTo(Result.RESULT_NO_REPLY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a key of digits names one dock", withExceptions = AssertionError.class)
+    void oneFaultyDockWithANameDoesNotSilenceItsStation() {
+        assertThat(read("\"docks\": {\"A3\": {\"status\": \"error\"}}")).isNotEqualTo(Result.RESULT_NO_REPLY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "of the parts, only a status is heeded", withExceptions = AssertionError.class)
+    void aCountOfBadQualityIsNoReply() {
+        assertThat(read("\"bikes_quality\": \"bad\"")).isEqualTo(Result.RESULT_NO_REPLY);
     }
 
     @Test

@@ -234,6 +234,22 @@ class EveryRowCountsTest {
     }
 
     @Test
+    @ExpectedToFail("the first page's link to itself is taken for a page that is missing")
+    void aWholeListingWithNoTotalLoadsIfItsFirstPageIsItsOwnPrevious() throws IOException {
+        oddPagesLoadIfTheyHoldEveryRecord(
+                5,
+                "'next':'?page=2','prev':'?page=1' ab; 'next':'?page=3','prev':'?page=1' cd;"
+                        + " 'next':'?page=3','prev':'?page=2','has_more':false e");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a page after page 1 may be a first page", withExceptions = AssertionError.class)
+    void pagesZeroAndTwoOfThreeAreRefused() throws IOException {
+        oddPagesLoadIfTheyHoldEveryRecord(
+                0, "'next':'?page=1','has_more':true ab; 'next':'?page=2','prev':'?page=1','has_more':false e");
+    }
+
+    @Test
     void theFirstPagesOfTwoListingsWithOneTotalAreRefused() {
         assertThatThrownBy(() -> load(withRecords("{'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}")))
                 .hasMessageContaining("--allow-partial");

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
 class HistoryAndSampleTest {
@@ -111,6 +112,31 @@ class HistoryAndSampleTest {
                 .isEqualTo(evidence ? END_MILLIS : Long.MIN_VALUE);
     }
 
+    @Test
+    @ExpectedToFail(value = "forgetting a reading forgets the move too", withExceptions = AssertionError.class)
+    void aLowerCapacityDoesNotMakeAHistoryFromBeforeAMoveEvidence() {
+        ByteString model = ByteString.copyFrom(forecaster.exportModel(0));
+        Registration.Builder moved =
+                Registration.newBuilder().setId("s").setGateway("g").setLat(0.1).setReadsPerHour(30);
+        Registrar registrar = new Registrar(state, 0);
+        registrar.place(Place.newBuilder()
+                .addRows(moved.setVersion(2))
+                .setAtMs(END_MILLIS + 30_000)
+                .build());
+        answer(sample(0).setValue(90), END_MILLIS + 60_000);
+        registrar.place(Place.newBuilder()
+                .addRows(moved.setVersion(3).setCapacity(25))
+                .setAtMs(END_MILLIS + 90_000)
+                .build());
+
+        registrar.upload(UploadModels.newBuilder()
+                .setSparesUndated(true)
+                .addRows(ModelUpload.newBuilder().setId("s").setVersion(1).setModel(model))
+                .build());
+
+        assertThat(forecaster.lastReadMillis(state.table.slotOf("s"))).isNotEqualTo(END_MILLIS);
+    }
+
     private static Close.Builder sample(long ageMillis) {
         return Close.newBuilder()
                 .setRules(Readings.RULES)
@@ -123,7 +149,7 @@ class HistoryAndSampleTest {
     private void answer(Close.Builder close, long askedMillis) {
         Readings.learnAnswer(
                 state,
-                0,
+                state.table.slotOf("s"),
                 close.build(),
                 OpenCharge.newBuilder().setChargedAtMs(askedMillis).build());
     }
