@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { HarbingerClient, demoteExpired, nowMs } from "../main/client/index.js";
+import { Results } from "../main/map/results.js";
 import { QUERY, answer, dock } from "./answers.js";
 
 /** @typedef {(response: ServerResponse, request: IncomingMessage) => void} Behaviour */
@@ -187,12 +188,45 @@ test("follows pages with its key", async (context) => {
 
 test("matches that are only counted run out too, and a listed one keeps its own time", async (context) => {
   const counts = { in_scope: 7, verified_match: 7, predicted_match: 0, unchecked: 0, rejected: 0 };
-  const { client } = await cluster(context, [replies(answer([dock(1, 9)], { counts, next: "/v1/search?cursor=c" }))]);
-  const query = { ...QUERY, wait_ms: 60_000 };
-  const kept = await client.search(query);
+  const page = answer([dock(1, 9)], { counts, counted_for_ms: 600_000, next: "/v1/search?cursor=c" });
+  const { client } = await cluster(context, [replies(page)]);
+  const sentMs = nowMs();
+  const kept = await client.search(QUERY);
+  assert.equal(demoteExpired(QUERY, kept, sentMs + 599_000), false);
   assert.deepEqual(kept.counts, counts);
-  assert.equal(demoteExpired(query, kept, nowMs() + 1000), true);
+  assert.equal(demoteExpired(QUERY, kept, nowMs() + 600_000), true);
   assert.deepEqual(kept.counts, { ...counts, verified_match: 1, unchecked: 6 });
+});
+
+for (const counted_for_ms of [1100, undefined]) {
+  test(`counted matches that ran out on the way, within the wait, are unchecked (${counted_for_ms})`, async (context) => {
+    const counts = { in_scope: 7, verified_match: 7, predicted_match: 0, unchecked: 0, rejected: 0 };
+    /** @type {Behaviour} */
+    const delayed = (response, request) => {
+      const laterMs = Date.now() + 3900;
+      context.mock.method(Date, "now", () => laterMs);
+      replies(answer([], { counts, counted_for_ms }))(response, request);
+    };
+    const { client } = await cluster(context, [delayed]);
+    const late = await client.search({ ...QUERY, mode: "count", wait_ms: 60_000 });
+    assert.deepEqual(late.counts, { ...counts, verified_match: 0, unchecked: 7 });
+  });
+}
+
+test("the map looks again when counted matches run out, and not again after that", () => {
+  const counts = { in_scope: 7, verified_match: 7, predicted_match: 0, unchecked: 0, rejected: 0 };
+  const kept = answer([], { counts, counted_until_ms: nowMs() + 600_000 });
+  const results = new Results(/** @type {any} */ ({}), QUERY, kept, 0);
+  assert.ok(results.expire() <= 600_000);
+  kept.counted_until_ms = 0;
+  assert.equal(results.expire(), Infinity);
+  assert.equal(kept.counts.verified_match, 0);
+});
+
+test("an option that is no number is refused by name", () => {
+  for (const name of ["timeoutMs", "patienceMs"]) {
+    assert.throws(() => new HarbingerClient(["http://a"], { [name]: "3s" }), new RegExp(`TypeError: ${name} must`));
+  }
 });
 
 test("numbers may come as text, as they do from a form", async (context) => {

@@ -99,7 +99,10 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
       answer.counts[predicted ? "predicted_match" : "unchecked"]++;
     }
   }
-  const unlisted = (answer.counted_until_ms ?? Infinity) <= atMs ? onlyCounted(answer) : 0;
+  if ((answer.counted_until_ms ?? Infinity) > atMs) return expired.length > 0;
+  const unlisted = onlyCounted(answer);
+  delete answer.counted_for_ms;
+  delete answer.counted_until_ms;
   answer.counts.verified_match -= unlisted;
   answer.counts.unchecked += unlisted;
   return expired.length + unlisted > 0;

@@ -1,5 +1,4 @@
 /** @import { Answer, Estimate, Kind, Options, Overview, Query } from "./types.js" */
-import { nowMs } from "./clock.js";
 import { Delivery, onlyCounted } from "./delivery.js";
 import { HarbingerError, Servers } from "./servers.js";
 
@@ -7,7 +6,7 @@ export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
 export { HarbingerError, Unanswered } from "./servers.js";
 
-/** A server counts only the verified matches that will last about this long. */
+/** How long counted matches stay verified if an older server gives no time for them. */
 const COUNTED_MS = 1000;
 
 /** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
@@ -47,9 +46,9 @@ export class HarbingerClient {
       for (const candidate of /** @type {Answer} */ (body).candidates) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
       }
-      // Matches that are only counted come with no time of their own. Later pages only repeat the first one's totals.
+      // Later pages only repeat the first one's totals.
       if (query.cursor === undefined && onlyCounted(body) > 0) {
-        body.counted_until_ms = Math.min(nowMs(), sentMs + waitMs) + COUNTED_MS;
+        body.counted_until_ms = sentMs + (body.counted_for_ms ?? COUNTED_MS);
       }
       return this.#delivery.deliver(ticket, query, body);
     } catch (error) {

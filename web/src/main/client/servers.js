@@ -67,8 +67,8 @@ export class Servers {
     if (urls.length === 0) throw new TypeError("give at least one server's URL");
     this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
     this.#headers = new Headers(apiKey ? { "X-Api-Key": apiKey } : {});
-    this.#patienceMs = Number(patienceMs);
-    this.#timeoutMs = Number(timeoutMs);
+    this.#patienceMs = milliseconds("patienceMs", patienceMs);
+    this.#timeoutMs = milliseconds("timeoutMs", timeoutMs);
   }
 
   /** @param {Request} request */
@@ -186,6 +186,15 @@ export class Servers {
       return { server, error: new Unanswered(`${url} gave no usable reply (${cause})`), unreachable: true };
     }
   }
+}
+
+/**
+ * @param {string} name
+ * @param {unknown} given a number, which may come as text
+ */
+function milliseconds(name, given) {
+  if (Number.isNaN(Number(given))) throw new TypeError(`${name} must be a number of milliseconds, not "${given}"`);
+  return Number(given);
 }
 
 /**

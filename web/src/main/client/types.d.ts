@@ -55,7 +55,9 @@ export interface Answer {
   candidates: Candidate[];
   rejected: { id: string; probability: number | null }[];
   counts: Record<"in_scope" | "verified_match" | "predicted_match" | "unchecked" | "rejected", number>;
-  /** Added by the client, if `counts` has verified matches that are not listed: when they end, on the clock of `nowMs`. */
+  /** If `counts` has verified matches that are not listed: how long they last, from when the request was sent. */
+  counted_for_ms?: number;
+  /** Added by the client: when those matches end, on the clock of `nowMs`. */
   counted_until_ms?: number;
   complete: boolean;
   missing: [west: number, south: number, east: number, north: number][];

@@ -28,7 +28,7 @@ export class Results {
   expire() {
     demoteExpired(this.query, this.answer);
     const ends = this.answer.candidates.map((sensor) => sensor.verified_until_ms ?? Infinity);
-    return Math.min(...ends) - nowMs();
+    return Math.min(...ends, this.answer.counted_until_ms ?? Infinity) - nowMs();
   }
 
   /** What makes this answer less than the whole truth, if anything. */

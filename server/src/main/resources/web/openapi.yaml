@@ -548,6 +548,7 @@ components:
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
+        counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         sent_at: {type: string, format: date-time}
     GeoAnswer:
@@ -562,6 +563,7 @@ components:
         complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
         next: {type: [string, "null"], description: "The next page's path and query"}
+        counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         sent_at: {type: string, format: date-time}
     Feature:

@@ -19,7 +19,7 @@ import org.harbinger.wire.SearchUrl;
  * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
  */
 public final class Session {
-    /** A server counts only the verified matches that will last about this long. */
+    /** How long counted matches stay verified if an older server gives no time for them. */
     private static final long COUNTED_NANOS = 1_000_000_000;
 
     private final ClientLane lane;
@@ -67,16 +67,12 @@ public final class Session {
         });
     }
 
-    /**
-     * Matches that are only counted come with no time of their own. Theirs runs from the reply, or from the end of the wait
-     * if the reply was later. Later pages only repeat the first one's totals.
-     */
-    private Answer timed(Query query, Arrival arrival) {
-        long waitedNanos =
-                Math.min(lane.nowNanos() - arrival.sentNanos(), TimeUnit.MILLISECONDS.toNanos(query.waitMillis()));
-        return query.cursor() == null
-                ? arrival.answer().countedUntil(arrival.sentNanos() + waitedNanos + COUNTED_NANOS)
-                : arrival.answer();
+    /** Later pages only repeat the first one's totals. */
+    private static Answer timed(Query query, Arrival arrival) {
+        Answer answer = arrival.answer();
+        return query.cursor() == null && answer.countedUntilNanos().isEmpty()
+                ? answer.countedUntil(arrival.sentNanos() + COUNTED_NANOS)
+                : answer;
     }
 
     /** A suspend since the request began leaves it unknown how long ago that was, and so verifies nothing. */

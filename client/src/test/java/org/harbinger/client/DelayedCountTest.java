@@ -10,15 +10,10 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.wire.Format;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DelayedCountTest {
-    /**
-     * The server counted at once, seven matches that had a second left, and the network held its reply for 3.9 s. A count
-     * that waited so long for its readings has the same bytes today, so a fix must add its field to this reply.
-     */
+    /** An older server, which gives no time, counted at once, and the network held its reply for 3.9 s. */
     @Test
-    @ExpectedToFail(value = "a count carries no deadline", withExceptions = AssertionError.class)
     void matchesThatRanOutOnTheWayAreNotVerified() {
         VirtualTransport world = new VirtualTransport();
         world.answer = """

@@ -60,10 +60,10 @@ class VirtualTimeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1, 7", "4000, 1, 7", "4000, 3900, 7", "0, 1500, 0"})
-    void matchesThatAreOnlyCountedRunOutToo(int waitMillis, long replyMillis, int delivered) {
+    @CsvSource({"0, 1000, 1, 7", "4000, 1000, 1, 7", "4000, 4900, 3900, 7", "0, 1000, 1500, 0", "4000, 1000, 3900, 0"})
+    void matchesThatAreOnlyCountedRunOutToo(int waitMillis, int countedForMillis, long replyMillis, int delivered) {
         world.answer = """
-                {"candidates":[],"counts":{"verified_match":7},"complete":true}""";
+                {"candidates":[],"counts":{"verified_match":7},"counted_for_ms":%d,"complete":true}""".formatted(countedForMillis);
         world.replyMillis = replyMillis;
         Query count = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.COUNT)
                 .withWaitMillis(waitMillis);

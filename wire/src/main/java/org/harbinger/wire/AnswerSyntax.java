@@ -1,5 +1,6 @@
 package org.harbinger.wire;
 
+import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Rows;
 
@@ -17,7 +18,8 @@ interface AnswerSyntax {
     /** {@code verifiedForMillis} means something only for a verified row. */
     void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first);
 
-    void close(Bytes out, Answer answer);
+    /** {@code countedForMillis} is how long the verified matches last that no row gives a time for, if there are any. */
+    void close(Bytes out, Answer answer, OptionalLong countedForMillis);
 
     /** Told of each piece but the last, before it is sent. */
     default void sent(Bytes piece) {}

@@ -106,7 +106,7 @@ final class BinarySyntax extends FramedSyntax {
 
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
         boolean texts = length > VERSION_AT && bytes[VERSION_AT] == WITH_TEXTS;
-        return decode(bytes, length, magic(texts), in -> {
+        return decode(bytes, length, magic(texts), sentNanos, in -> {
             int rowCount = readCount(in, MIN_ROW_BYTES);
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {

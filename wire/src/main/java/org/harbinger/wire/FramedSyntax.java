@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.harbinger.api.Answer;
@@ -42,7 +43,7 @@ abstract class FramedSyntax implements AnswerSyntax {
     }
 
     @Override
-    public void close(Bytes out, Answer answer) {
+    public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
         byte[] cursor = Objects.requireNonNullElse(answer.nextCursor(), "").getBytes(StandardCharsets.UTF_8);
         out.reserve(64 + cursor.length + 4 * Double.BYTES * answer.missing().size());
         out.putInt(answer.counts().verifiedMatch());
@@ -62,6 +63,10 @@ abstract class FramedSyntax implements AnswerSyntax {
         out.putInt(cursor.length);
         out.put(cursor);
         putTrailer(out);
+        if (countedForMillis.isPresent()) {
+            out.reserve(Integer.BYTES);
+            out.putInt((int) countedForMillis.getAsLong());
+        }
         // The tail may be encoded again, and a running checksum cannot be wound back. So the last piece has its own.
         out.reserve(2 * Integer.BYTES);
         int tailBytes = out.size();
@@ -86,8 +91,8 @@ abstract class FramedSyntax implements AnswerSyntax {
         return (int) crc.getValue();
     }
 
-    /** Checks the magic number and the checksum, and gives {@code body} the bytes between them. */
-    static Answer decode(byte[] bytes, int length, int magic, Function<ByteBuffer, Answer> body)
+    /** Checks the magic number and the checksum. {@code body} reads from the first to the end of the trailer. */
+    static Answer decode(byte[] bytes, int length, int magic, long sentNanos, Function<ByteBuffer, Answer> body)
             throws MalformedAnswerException {
         ByteBuffer in = ByteBuffer.wrap(bytes, 0, length).order(ByteOrder.LITTLE_ENDIAN);
         try {
@@ -99,7 +104,10 @@ abstract class FramedSyntax implements AnswerSyntax {
             if ((checksum(bytes, 0, tailStart) ^ checksum(bytes, tailStart, end)) != in.getInt(end + Integer.BYTES)) {
                 throw new MalformedAnswerException("its checksum is wrong");
             }
-            return body.apply(in.limit(end));
+            Answer answer = body.apply(in.limit(end));
+            return in.hasRemaining()
+                    ? answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, in.getInt()))
+                    : answer;
         } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException | Refusal e) {
             throw new MalformedAnswerException("it is cut short or damaged", e);
         }

@@ -66,6 +66,7 @@ final class JsonAnswerReader {
         boolean hasCandidates = false;
         boolean hasNext = false;
         int pageRows = -1;
+        int countedForMillis = -1;
         in.nextToken();
         for (String name = nextMember(); name != null; name = nextMember()) {
             switch (name) {
@@ -92,6 +93,7 @@ final class JsonAnswerReader {
                             : required(Url.parse(in.getString()).parameters().optional("cursor"), "cursor");
                 }
                 case "page_rows" -> pageRows = in.getIntValue();
+                case "counted_for_ms" -> countedForMillis = in.getIntValue();
                 case "sent_at" -> sentAtMillis = time();
                 default -> in.skipChildren();
             }
@@ -100,7 +102,10 @@ final class JsonAnswerReader {
         Counts stated = required(counts, "counts");
         require(hasCandidates || stated.inScope() == 0, "'candidates' is missing");
         require(pageRows < 0 || (pageRows == rows.size() && hasNext), "a page has lost rows, or its link to the next");
-        return new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+        Answer answer = new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+        return countedForMillis < 0
+                ? answer
+                : answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, countedForMillis));
     }
 
     /** {@code listLabel} stands for a row that has none. */

@@ -4,6 +4,7 @@ import static org.harbinger.wire.JsonText.ascii;
 import static org.harbinger.wire.JsonText.character;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Attributes;
@@ -202,7 +203,7 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     @Override
-    public void close(Bytes out, Answer answer) {
+    public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
         Counts counts = answer.counts();
         String missing = answer.missing().isEmpty()
                 ? ""
@@ -215,6 +216,7 @@ final class JsonSyntax implements AnswerSyntax {
                 + ",\"unchecked\":" + counts.unchecked()
                 + ",\"rejected\":" + counts.rejected()
                 + "}" + pageRows(answer)
+                + (countedForMillis.isPresent() ? ",\"counted_for_ms\":" + countedForMillis.getAsLong() : "")
                 + ",\"complete\":" + answer.complete()
                 + ",\"missing\":[" + missing
                 + "],\"next\":" + next(answer)

@@ -137,7 +137,7 @@ final class PackedSyntax extends FramedSyntax {
     }
 
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
-        return decode(bytes, length, MAGIC, in -> {
+        return decode(bytes, length, MAGIC, sentNanos, in -> {
             PackedSyntax syntax =
                     new PackedSyntax(new Projection(in.getInt(), true), in.getLong(), in.getLong(), in.getLong());
             int rowCount = readCount(in, MIN_ROW_BYTES);
