@@ -1,20 +1,18 @@
-# The clients never demoted matches that were only counted
+# The clients kept matches that were only counted verified for too long
 
 **How it showed.** A tester's lead, which a test confirmed: `demoteExpired` left `verified_match` of a count as it was, however old. So did a late reply or a suspend. The same held for the matches in a first page's totals that the page does not list. Servers kept [their promise](bug-waiting-count-verified.md).
 
-**Cause.** Only rows come with `verified_for_ms`, and the clients went by nothing else.
+**Cause.** Only rows came with `verified_for_ms`, and the clients went by nothing else.
 
-**Fix.** Servers count only matches that will last about a second. Both clients give those a second from the reply, or from the end of `wait_ms` if the reply was later, and then count them as unchecked.
+**Fix.** An answer with such matches has `counted_for_ms`, in all four formats. It counts from the request's arrival, and both clients time it from their send, as they do a row's. JSON whose `fields` leave out `label` gives the time of its first verified row to run out.
+The map's timer goes by it too. If an older server gives none, the clients take a second from their send.
 
-An exact time would need a new field in three formats. A second from the request would need none, but would demote every count that had waited for its readings.
+**What failed first.** The first fix added no field, and gave those matches a second from the reply, or from the end of `wait_ms`. A reply that was delayed but came within its wait then stayed verified for up to `wait_ms` and a second too long.
 
-**What failed first.** The first attempt passed.
+**Test.** Five cases of `CountedDeadlineTest` fail if the encoder leaves the field out. `DelayedCountTest`, a case of `VirtualTimeTest.matchesThatAreOnlyCountedRunOutToo` and four tests of `client.test.js` fail with the clients' old rule.
+The older tests of that rule had replies without the field, and now have it.
 
-**Test.** `VirtualTimeTest.matchesThatAreOnlyCountedRunOutToo`, and "matches that are only counted run out too" in `client.test.js`, fail without the fix.
+**Checked.** Not yet.
 
-**Checked.** A tester kept counts of 10 verified matches from a real server, twice in JavaScript and once in Java. All were verified after 0.5 s and unchecked after 1.2 s, and a count with no wait that a proxy held for 1.3 s arrived unchecked in both. The command still printed 10 verified in 5 of 5 counts.
-
-**Cost.** A count that arrives over a second after its wait has no verified matches. The time is not exact: a reply that was delayed but came within its wait, or a count that a server shared, can stay verified for up to `wait_ms` and a second too long.
-
-**What is left.** That is an open bug. The field that would fix it was not tried. `DelayedCountTest` is expected to fail: the Java client delivers 7 verified matches from a reply that took 3.9 s of a wait of 4 s.
-The JavaScript client has the same rule, and no such test.
+**Cost.** The two binary forms have four more bytes before the check if they have the field. The Java client of aa481e6 skips them, by its code; a decoder that expects the check right after the ages must take it from the end.
+The time that a request spends on its way to the server is taken from the second that a count has.

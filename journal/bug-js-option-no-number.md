@@ -1,0 +1,15 @@
+# The JavaScript client blamed the servers for an option that was no number
+
+**How it showed.** A tester's lead, which a test confirmed: a client with `timeoutMs: "3s"` could be made, and the tester saw it fail with "no server answered in time".
+
+**Cause.** The option became NaN, and so did each request's deadline.
+
+**Fix.** The constructor throws a `TypeError` that names `timeoutMs` or `patienceMs`. Numbers as text still work.
+
+**What failed first.** The first attempt passed.
+
+**Test.** "an option that is no number is refused by name", in `client.test.js`, fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** None is known.
