@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -19,6 +18,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
@@ -26,7 +26,6 @@ import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore from backup, on a simulated cluster. */
 class RestoreTest {
@@ -115,11 +114,38 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore must reach every shard's leader itself",
-            withExceptions = CompletionException.class)
     void shouldBeginOnAServerThatIsCutOffFromOneShardsLeader() {
         TestCluster cluster = new TestCluster(5, 3);
+        String asked = cutOffFromAShardsLeader(cluster);
+
+        assertThat(cluster.await(cluster.node(asked).admin().markRestore(true))).isFalse();
+        cluster.await(cluster.node(asked).admin().beginRestore(0));
+    }
+
+    /** There are too many shards to wait for that leader once for each. */
+    @Test
+    void shouldFinishOnAServerThatIsCutOffFromTheLeaderOfManyShards() {
+        TestCluster cluster = new TestCluster(5, 3);
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(10)));
+        List<Sensor> sensors = new ArrayList<>(cluster.register(800));
+        cluster.runSeconds(60);
+        Admin admin = cluster.node(cutOffFromAShardsLeader(cluster)).admin();
+        Random random = new Random(1);
+        List<BackedUp> backup = IntStream.range(0, 20)
+                .mapToObj(n -> new BackedUp(TestCluster.sensor("lost" + n, random), null, 0, false, ByteString.EMPTY))
+                .toList();
+
+        cluster.await(admin.markRestore(true));
+        cluster.await(admin.beginRestore(0));
+        assertThat(cluster.await(admin.restoreSensors(backup)).created()).isEqualTo(20);
+        assertThat(cluster.await(admin.endRestore(true))).isEmpty();
+
+        backup.forEach(one -> sensors.add(one.sensor()));
+        assertThat(cluster.listAll()).extracting(Registered::sensor).containsExactlyInAnyOrderElementsOf(sensors);
+    }
+
+    /** Gives the map's leader, which has lost only its link to that other server. */
+    private static String cutOffFromAShardsLeader(TestCluster cluster) {
         cluster.await(cluster.admin().changeSettings(_ -> PATIENT));
         var groups = cluster.settle().groups();
         String asked = groups.getFirst().leader();
@@ -132,9 +158,7 @@ class RestoreTest {
         cluster.sim.network().cut(cluster.machine(asked), cluster.machine(other));
         cluster.sim.network().cut(cluster.machine(other), cluster.machine(asked));
         cluster.runSeconds(5);
-
-        assertThat(cluster.await(cluster.node(asked).admin().markRestore(true))).isFalse();
-        cluster.await(cluster.node(asked).admin().beginRestore(0));
+        return asked;
     }
 
     @Test

@@ -19,14 +19,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A large write can take seconds, and repeating it early would add to the load that delays it. So each attempt that
  * times out doubles the next one's time, and a local replica that sees a new leader cuts the wait short.
+ *
+ * <p>A leader that only this server cannot reach stays the leader. So a command goes to another replica, which passes it on.
  */
 final class LeaderCall {
     private static final long FIRST_ATTEMPT_NANOS = Duration.ofMillis(1_500).toNanos();
+    static final long LONGEST_ATTEMPT_NANOS = 8 * FIRST_ATTEMPT_NANOS;
     private static final long WATCH_NANOS = Duration.ofMillis(200).toNanos();
     private static final long MIN_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
 
     private final LocalServer server;
     private final ReplicaLane lane;
+    private final UnreachedServers unreached;
     private final long deadlineNanos;
     private final CompletableFuture<ByteString> result = new CompletableFuture<>();
     private final List<String> candidates;
@@ -37,9 +41,16 @@ final class LeaderCall {
     private Cancellable watch = () -> {};
     private ClusterException lastFailure;
 
-    LeaderCall(LocalServer server, ReplicaLane lane, LeaderRequest request, List<String> hints, Duration timeout) {
+    LeaderCall(
+            LocalServer server,
+            ReplicaLane lane,
+            UnreachedServers unreached,
+            LeaderRequest request,
+            List<String> hints,
+            Duration timeout) {
         this.server = server;
         this.lane = lane;
+        this.unreached = unreached;
         this.request = request;
         this.candidates = new ArrayList<>(hints);
         this.deadlineNanos = server.nowNanos() + timeout.toNanos();
@@ -59,7 +70,8 @@ final class LeaderCall {
             return;
         }
         int attempt = ++attempts;
-        String target = preferred != null ? preferred : nextCandidate();
+        List<String> avoided = request.hasCommand() ? unreached.among(candidates) : List.of();
+        String target = preferred != null && !avoided.contains(preferred) ? preferred : nextCandidate(avoided);
         String leaderBefore = localLeader();
         watch = lane.loop.repeat(WATCH_NANOS, () -> {
             String leader = localLeader();
@@ -69,8 +81,11 @@ final class LeaderCall {
             }
         });
         Duration timeout = Duration.ofNanos(Math.min(attemptNanos, leftNanos));
+        LeaderRequest sent = request.toBuilder()
+                .addAllUnreached(target.equals(server.name()) ? List.of() : avoided)
+                .build();
         server.rpc()
-                .call(target, Services.LEADER, request.toByteString(), timeout)
+                .call(target, Services.LEADER, sent.toByteString(), timeout)
                 .thenApply(reply -> Services.parse(LeaderReply.parser(), reply))
                 .whenComplete((reply, failure) -> lane.loop.execute(() -> {
                     if (attempt == attempts) {
@@ -110,11 +125,14 @@ final class LeaderCall {
 
     private void failed(String target, ClusterException failure) {
         lastFailure = failure;
+        if (Outages.isForWantOfLeader(failure)) {
+            unreached.note(target);
+        }
         switch (failure.reason()) {
             case FAILED -> result.completeExceptionally(failure);
             case BUSY -> retry(target);
             case TIMEOUT -> {
-                attemptNanos = Math.min(2 * attemptNanos, 8 * FIRST_ATTEMPT_NANOS);
+                attemptNanos = Math.min(2 * attemptNanos, LONGEST_ATTEMPT_NANOS);
                 retry(null);
             }
             case NOT_LEADER, UNAVAILABLE, DISK_FULL, NO_MAJORITY -> retry(null);
@@ -131,11 +149,15 @@ final class LeaderCall {
         return replica == null ? null : replica.leader();
     }
 
-    private String nextCandidate() {
+    /** One that is {@code avoided} only if there is no other server to ask. */
+    private String nextCandidate(List<String> avoided) {
         if (candidates.isEmpty()) {
             return server.name();
         }
-        Collections.rotate(candidates, -1);
+        boolean hasChoice = candidates.stream().anyMatch(one -> !avoided.contains(one) && !one.equals(server.name()));
+        do {
+            Collections.rotate(candidates, -1);
+        } while (hasChoice && avoided.contains(candidates.getLast()));
         return candidates.getLast();
     }
 

@@ -57,7 +57,7 @@ final class Outages {
         return result;
     }
 
-    private static boolean isForWantOfLeader(Throwable failure) {
+    static boolean isForWantOfLeader(Throwable failure) {
         Reason reason = ClusterException.of(failure).reason();
         return reason == Reason.UNAVAILABLE || reason == Reason.TIMEOUT;
     }
