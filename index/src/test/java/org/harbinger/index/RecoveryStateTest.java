@@ -5,6 +5,7 @@ import static org.harbinger.index.TestCluster.KIND;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -225,6 +226,29 @@ class RecoveryStateTest {
         assertThat(cluster.await(cluster.admin().forceRecovery(lost))).anyMatch(line -> line.contains("starts empty"));
 
         assertThat(restore(cluster, sensors)).isEmpty();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldKeepNothingOnOneDiskBesideAServerThatWasBeingDrained() {
+        TestCluster cluster = new TestCluster(5, 5);
+        List<Sensor> sensors = cluster.register(120);
+        cluster.settle();
+        String survivor =
+                cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+        List<String> lost = new ArrayList<>(cluster.running());
+        lost.remove(survivor);
+        String drained = lost.removeLast();
+        cluster.await(cluster.admin().drain(drained, true));
+        cluster.runSeconds(60);
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.await(cluster.admin().forceRecovery(lost));
+        assertThat(restore(cluster, sensors)).isEmpty();
+        cluster.runSeconds(60);
+
+        assertThat(cluster.status().groups()).allMatch(group -> group.copies() == 2);
+        cluster.machine(survivor).crash();
+        cluster.await(cluster.admin().forceRecovery(List.of(survivor)));
         cluster.assertHolds(sensors);
     }
 

@@ -304,13 +304,17 @@ final class ForcedRecovery {
                 .thenCompose(_ -> map.edit(patience(), this::withSurvivors));
     }
 
-    /** A lost group needs a server to start again on, so drains are called off if every survivor has one. */
+    /** No group gets a copy on a draining server, so drains are called off if they would leave it with one, or none. */
     private static List<Entry> endOfDrains(Topology seen, Diagnosis found) {
         List<Server> left = seen.servers().stream()
                 .filter(server -> found.answers(server.name()))
                 .toList();
-        return left.stream().allMatch(Server::draining)
+        long staying = left.stream()
+                .filter(server -> !server.draining() && found.hasRoom(server.name()))
+                .count();
+        return staying < 2
                 ? left.stream()
+                        .filter(Server::draining)
                         .map(server -> Entries.of(server.withDraining(false)))
                         .toList()
                 : List.of();
