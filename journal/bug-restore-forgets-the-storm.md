@@ -18,7 +18,7 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 **Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
-**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. A kind that has a trained model goes back to that, and loses what its shards have learnt since, which is [an open bug](#a-kind-with-a-trained-model).
+**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. What a kind has learnt is saved from its first shard alone, so a district that is livelier than that shard must be learnt again.
 
 **Cost.** After a restore of a backup taken in a storm, the sensors of its districts are unchecked until they are read. One more field in a shard's rows.
 
@@ -50,8 +50,6 @@ Marking every sensor of such a kind was not tried: each restore would read them 
 
 ## A kind with a trained model
 
-This is open.
-
 **How it showed.** Reading the code, and then a simulation of 1,000 sensors whose kind was trained on one day. If they go on as in that day, a restore changes little.
 If they have become ten times as lively, the restored forecasts are far too sure. "Sure and wrong" counts those that gave under 5% to what was true.
 
@@ -66,8 +64,33 @@ If they have become ten times as lively, the restored forecasts are far too sure
 
 That simulation had the forecaster alone, without a backup's marks. The test has whole servers, and there a backup marks none.
 
-**Cause.** A backup has a trained model as it was uploaded, without the learning and the weather that have corrected it since.
+**Cause.** A backup had a trained model as it was uploaded, without the learning and the weather that had corrected it since.
 
-**What was tried.** No fix. Saving the learnt network in its place would mark the kind as untrained, so a backup would need both.
+**Fix.** A backup holds both: the uploaded bytes, and the first shard's network with its spread of weather, as for a kind with no trained model. They are wrapped in one model, so no command, message or backup format changed.
+A shard that is given it forecasts with the second, and `GET /v1/kinds/{kind}/model` still gives the first, byte for byte. A restore also puts it over the same upload, if that has learnt nothing yet, as after an import of the same history.
 
-**Test.** `TrainedKindRestoreTest` is expected to fail. Of 45 forecasts, the old cluster expects 4.1 to be wrong, and the restored one 2.1.
+| Option | Verdict |
+|---|---|
+| The learnt network in place of the upload | Loses a model that was acknowledged. |
+| Two uploads, one after the other | The second would need a new kind of log entry, and a restore could stop between them. |
+| **One model that holds both** | Built |
+
+Such a simulation, run once, with air added. The last column is three hours after the sensors have calmed down again.
+
+| Sensors, and time since the upload | Expected after a restart | Restored, before | Now | Sure and wrong after a restart | Restored, before | Now | Expected when calm: old cluster, restored |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Usual bays, 10 h | 207 | 196 | 207 | 5 | 4 | 4 | 56, 58 |
+| Usual docks, 10 h | 31 | 31 | 32 | 1 | 1 | 1 | 26, 25 |
+| Lively bays, 1 h | 304 | 92 | 309 | 0 | 92 | 0 | 57, 95 |
+| Lively bays, 10 h | 356 | 245 | 357 | 0 | 25 | 0 | 57, 99 |
+| Lively docks, 1 h | 90 | 31 | 92 | 9 | 45 | 6 | 22, 25 |
+| Lively docks, 10 h | 92 | 40 | 93 | 8 | 38 | 8 | 21, 25 |
+| Lively air, 1 h | 42 | 6 | 44 | 3 | 25 | 1 | 4, 6 |
+| Lively air, 10 h | 34 | 10 | 34 | 1 | 11 | 0 | 2, 3 |
+
+**Test.** `TrainedKindRestoreTest`: without the fix the old cluster expects 4.1 of 45 forecasts to be wrong, and the restored one 2.1. `LearntKindBackupTest` takes such a model through the commands, and `LearntKindTest` damages one.
+
+**Checked.** Not yet.
+
+**Cost.** A trained model takes twice its 22 to 35 kB in a backup, and in the shards that are restored from it. A lively spell that ends after the restore leaves forecasts too unsure for some hours, which costs reads: see the last column.
+A cluster that has another trained model, or has already learnt from readings under the same one, keeps its own. A backup of 0.1.0 has only the upload.

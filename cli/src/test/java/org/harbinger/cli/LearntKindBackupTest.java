@@ -14,6 +14,8 @@ import org.harbinger.wire.Model;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class LearntKindBackupTest {
@@ -45,13 +47,43 @@ class LearntKindBackupTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTrainedModelComesBackAsUploadedAndWithWhatHasCorrectedIt(boolean trainedFirst, @TempDir Path folder)
+            throws IOException {
+        try (OneServer old = new OneServer(folder.resolve("old"));
+                OneServer fresh = new OneServer(folder.resolve("fresh"))) {
+            byte[] trained =
+                    Fitter.train(KIND, List.of(), Fitter.Effort.QUICK, 1).kindModel();
+            byte[] corrected = taught().exportCorrected(trained);
+            assertThat(corrected).isNotEqualTo(trained);
+            old.operator.putKindModel(KIND.name(), corrected).join();
+            BackupCommand.save(old.operator, folder.resolve("backup"));
+            if (trainedFirst) {
+                fresh.operator.putKindModel(KIND.name(), trained).join();
+            }
+
+            RestoreCommand.restore(fresh.operator, folder.resolve("backup"));
+
+            assertThat(BackupCommand.catalogOf(fresh.operator).kindModels())
+                    .extracting(Model::model)
+                    .containsExactly(corrected);
+            assertThat(fresh.operator.kindModel(KIND.name()).join()).isEqualTo(trained);
+        }
+    }
+
     private static byte[] learnt() {
+        return taught().exportLearnt();
+    }
+
+    private static Forecaster taught() {
         SensorTable table = new SensorTable(1);
         Forecaster forecaster = new Forecaster(KIND, table);
         forecaster.add(table.add(Sensor.of("s", KIND.name(), "g", 0, 0), 1));
         table.publish();
-        forecaster.learn(0, 3, 1_000_000);
-        forecaster.learn(0, 4, 2_000_000);
-        return forecaster.exportLearnt();
+        for (int read = 1; read <= 100; read++) {
+            forecaster.learn(0, 3 + read % 2, read * 1_000_000L);
+        }
+        return forecaster;
     }
 }

@@ -18,7 +18,6 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Docks were calm in the history that their kind was trained on, and are ten times as lively since. */
 class TrainedKindRestoreTest implements Radio {
@@ -63,7 +62,6 @@ class TrainedKindRestoreTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "a backup has a trained model as it was uploaded", withExceptions = AssertionError.class)
     void aRestoredClusterIsNoSurerThanTheOldOne() {
         restore();
 

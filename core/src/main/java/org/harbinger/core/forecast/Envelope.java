@@ -11,6 +11,8 @@ enum Envelope {
     /** Version 2 lacked the time of the anchor, and had narrowed a last reading from history to a float. */
     SENSOR_MODEL('S', 2, 3, "model"),
     KIND_MODEL('K', 2, 2, "kind model"),
+    /** Two whole kind models: one as it was uploaded, and what a shard has made of it since. */
+    CORRECTED_KIND_MODEL('C', 1, 1, "kind model"),
     /** Version 3 had one liveliness and a watch for storms in place of what neighbours share. */
     SHARED_STATE('F', 3, 4, "forecast state");
 
@@ -55,6 +57,11 @@ enum Envelope {
         require(in.getInt(bytes.length - Integer.BYTES) == checksum(bytes), "is damaged: its checksum is wrong");
         require(bytes[2] == familyCode(family), "was fitted for a kind of another family");
         return in.position(HEADER_BYTES).limit(HEADER_BYTES + contentBytes);
+    }
+
+    /** Whether some bytes claim to be in this format. */
+    boolean frames(byte[] bytes) {
+        return bytes.length > HEADER_BYTES && bytes[0] == letter;
     }
 
     /** The family that some bytes claim to be for. */

@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.harbinger.api.Kind;
 
 /** What all sensors of a kind share: the network, the rhythm, and whether they were learnt from history. */
@@ -17,6 +18,31 @@ record KindModel(NeuralNet network, Rhythm rhythm, boolean trained) {
 
     /** Refuses bytes that are damaged, or are no model of this kind. */
     static KindModel decode(Kind kind, byte[] bytes) {
+        if (!Envelope.CORRECTED_KIND_MODEL.frames(bytes)) {
+            return decodePlain(kind, bytes);
+        }
+        ByteBuffer in = Envelope.CORRECTED_KIND_MODEL.open(kind.family(), bytes);
+        decodePlain(kind, next(in, in.remaining() / 2));
+        return decodePlain(kind, next(in, in.remaining()));
+    }
+
+    /** Some valid bytes without what {@link #encodeAsCorrectionOf} added to them. */
+    static byte[] asUploaded(byte[] bytes) {
+        Envelope envelope = Envelope.CORRECTED_KIND_MODEL;
+        if (!envelope.frames(bytes)) {
+            return bytes;
+        }
+        ByteBuffer in = envelope.open(envelope.familyOf(bytes), bytes);
+        return next(in, in.remaining() / 2);
+    }
+
+    private static byte[] next(ByteBuffer in, int length) {
+        byte[] bytes = new byte[length];
+        in.get(bytes);
+        return bytes;
+    }
+
+    private static KindModel decodePlain(Kind kind, byte[] bytes) {
         Envelope envelope = Envelope.KIND_MODEL;
         ByteBuffer in = envelope.open(kind.family(), bytes);
         NeuralNet network = new NeuralNet(Predictor.widths(kind));
@@ -28,7 +54,7 @@ record KindModel(NeuralNet network, Rhythm rhythm, boolean trained) {
 
     /** Whether some bytes claim to be from {@link #encodeLearnt}. */
     static boolean isLearnt(byte[] bytes) {
-        return bytes.length > Envelope.HEADER_BYTES && (bytes[Envelope.HEADER_BYTES] & LEARNT) != 0;
+        return Envelope.KIND_MODEL.frames(bytes) && (bytes[Envelope.HEADER_BYTES] & LEARNT) != 0;
     }
 
     byte[] encode(Kind kind) {
@@ -38,6 +64,19 @@ record KindModel(NeuralNet network, Rhythm rhythm, boolean trained) {
     /** Marked as one that a shard has learnt from its readings alone. */
     byte[] encodeLearnt(Kind kind) {
         return encode(kind, LEARNT);
+    }
+
+    /** Together with the model that it grew from, or only that if they are the same. */
+    byte[] encodeAsCorrectionOf(Kind kind, byte[] origin) {
+        byte[] uploaded = asUploaded(origin);
+        byte[] own = encode(kind);
+        if (Arrays.equals(own, decode(kind, uploaded).encode(kind))) {
+            return uploaded;
+        }
+        return Envelope.seal(Envelope.CORRECTED_KIND_MODEL
+                .begin(kind.family(), uploaded.length + own.length)
+                .put(uploaded)
+                .put(own));
     }
 
     private byte[] encode(Kind kind, int bits) {

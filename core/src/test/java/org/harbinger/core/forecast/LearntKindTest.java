@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
@@ -32,6 +33,23 @@ class LearntKindTest {
         town.forecaster.uploadKindModel(old.exportLearnt());
 
         assertThat(town.mark(town.usualRange()).expectedWrong()).isCloseTo(expectedWrong, withinPercentage(10));
+    }
+
+    @Test
+    void aCorrectedModelIsRefusedIfDamagedOrOfAnotherFamily() {
+        Town town = new Town(Kind.BIKE_DOCK, 100);
+        byte[] trained = KindModel.untrained(town.kind).encode(town.kind);
+        assertThat(town.forecaster.exportCorrected(trained)).isEqualTo(trained);
+        town.run(Town.HOUR, 5);
+        byte[] corrected = town.forecaster.exportCorrected(trained);
+        assertThat(Forecaster.isLearnt(corrected)).isFalse();
+        assertThat(town.forecaster.exportCorrected(corrected)).isEqualTo(corrected);
+
+        assertThatThrownBy(() -> Forecaster.validateKindModel(Kind.PARKING_BAY, corrected))
+                .hasMessageContaining("another family");
+        corrected[corrected.length - 100]++;
+        assertThatThrownBy(() -> Forecaster.validateKindModel(town.kind, corrected))
+                .hasMessageContaining("damaged");
     }
 
     @Test

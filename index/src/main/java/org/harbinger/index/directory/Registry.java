@@ -138,6 +138,6 @@ public interface Registry {
     /** Gives every shard of {@code kind} the fitted model that its sensors share. Upload it before theirs. */
     CompletableFuture<Void> putKindModel(String kind, ByteString model);
 
-    /** The model last uploaded for {@code kind}, or else what its first shard has learnt; empty if there is neither. */
+    /** The model last uploaded for {@code kind}, with what its first shard has learnt: see {@link SavedKindModels}. */
     CompletableFuture<ByteString> kindModel(String kind);
 }
