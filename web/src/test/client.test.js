@@ -93,6 +93,24 @@ test("settles for an incomplete answer after one other opinion", async (context)
   assert.deepEqual(asked, [0, 1]);
 });
 
+test("turns to other servers after two have given incomplete answers", async (context) => {
+  const { client, asked } = await cluster(context, [incomplete, incomplete, incomplete, good, good]);
+  for (const complete of [false, false, true, true]) assert.equal((await client.search(QUERY)).complete, complete);
+  assert.deepEqual(asked, [0, 1, 0, 2, 0, 3, 3]);
+});
+
+test("turns to other servers after silent ones have used up a search's time", async (context) => {
+  let frozenMs = performance.now();
+  context.mock.method(performance, "now", () => frozenMs);
+  context.mock.method(globalThis, "fetch", async (/** @type {string} */ url) => {
+    if (url.startsWith("http://b")) frozenMs += 5000;
+    return url.startsWith("http://c") ? Response.json(answer([])) : new Promise(() => {});
+  });
+  const client = new HarbingerClient(["http://a", "http://b", "http://c"], { patienceMs: 10 });
+  await assert.rejects(client.search(QUERY), { status: 503 });
+  assert.equal((await client.search(QUERY)).complete, true);
+});
+
 test("a repeat of a search that may wait never becomes one that may not", async (context) => {
   /** @type {Behaviour} */
   const late = (response, request) => void setTimeout(() => incomplete(response, request), 20);

@@ -44,6 +44,7 @@ export class Unanswered extends HarbingerError {
 /**
  * Gets each read answered by some server. The one that last gave a complete answer is asked first. The next is asked
  * when it fails, or as well when it is late. An incomplete answer, or a 429, is worth one other server's opinion.
+ * If none of those asked has a complete answer, the next read turns to those that come after them.
  * Leaving one server that cannot be reached is free, as is leaving a silent one for the one that has since been preferred.
  * Every other repeat is paid for from the budget.
  */
@@ -53,6 +54,8 @@ export class Servers {
   #patienceMs;
   #timeoutMs;
   #preferred = 0;
+  /** @type {number | undefined} The last server that a read asked in vain, unless one has had a complete answer since. */
+  #lastInVain;
   /** @type {number[]} By server, when it last replied. */
   #heardMs = [];
   #underWay = 0;
@@ -102,8 +105,10 @@ export class Servers {
     // Not by nowMs, which leaps ahead when the wall clock steps, and would leave no time for the next server.
     const startMs = performance.now();
     const count = this.#urls.length;
-    let last = this.#preferred;
-    const underWay = new Map([[last, this.#ask(last, request, 0)]]);
+    const first = this.#preferred;
+    let last = this.#lastInVain === undefined || (this.#lastInVain + 1) % count === first ? first : this.#lastInVain;
+    let askedAnother = false;
+    const underWay = new Map([[first, this.#ask(first, request, 0)]]);
     /** @type {Arrival | undefined} */
     let incomplete;
     /** @param {() => boolean} pay */
@@ -112,6 +117,7 @@ export class Servers {
       const next = turns.find((server) => !underWay.has(server) && server !== incomplete?.server);
       if (next === undefined || !pay()) return;
       last = next;
+      askedAnother = true;
       underWay.set(next, this.#ask(next, request, performance.now() - startMs));
     };
     /** @type {HarbingerError} */
@@ -150,6 +156,7 @@ export class Servers {
         }
       } else if (outcome.complete) {
         this.#preferred = outcome.server;
+        this.#lastInVain = undefined;
         return outcome;
       } else {
         incomplete = outcome;
@@ -159,6 +166,7 @@ export class Servers {
       if (underWay.size === 0) askNext(() => this.#budget.trySpend(incomplete ? SECOND_OPINION : HEDGE));
       if (underWay.size === 0) break;
     }
+    if (askedAnother && (incomplete || underWay.size > 0)) this.#lastInVain = last;
     if (incomplete) return incomplete;
     throw error;
   }

@@ -180,7 +180,7 @@ paths:
       tags: [Models]
       summary: Read the model that a kind's sensors share
       parameters:
-        - {name: learnt, in: query, schema: {type: boolean}, description: "If none was trained, give what the cluster has learnt from readings, for a backup"}
+        - {name: learnt, in: query, schema: {type: boolean}, description: "Include what the cluster has learnt from readings, for a backup"}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}}
         default: {$ref: "#/components/responses/Problem"}

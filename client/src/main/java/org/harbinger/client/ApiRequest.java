@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Something to ask of any server, and how to read the reply.
  *
- * @param message what to send, given the milliseconds of its wait that are left
+ * @param message what to send, given the milliseconds of its wait that are left. A refusal that it throws ends the call.
  * @param waitNanos how long a healthy server may take on purpose
  * @param isWhole whether a reply is as good as any server could give
  * @param place what it is about, if some servers can answer that more cheaply than others

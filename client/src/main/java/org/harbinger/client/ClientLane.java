@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -16,7 +17,7 @@ import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} may
+ * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only the two that submit may
  * be called from another thread.
  */
 final class ClientLane {
@@ -55,6 +56,26 @@ final class ClientLane {
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(closedRefusal());
         }
+    }
+
+    /**
+     * As {@link #submit}, for a {@code start} that gives a {@link #call}. If the app ends the outcome first, the call is
+     * cancelled soon after. What {@code start} is handed says so at once.
+     */
+    <T> CompletableFuture<T> submitUntilGivenUp(Function<BooleanSupplier, CompletableFuture<T>> start) {
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        submit(() -> {
+                    CompletableFuture<T> call = start.apply(outcome::isDone);
+                    outcome.whenComplete((value, cause) -> {
+                        if (!call.isDone()) {
+                            submit(() -> CompletableFuture.completedFuture(call.cancel(false)));
+                        }
+                    });
+                    return call;
+                })
+                .handle((reply, failure) ->
+                        failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure));
+        return outcome;
     }
 
     <T> CompletableFuture<T> call(ApiRequest<T> request) {

@@ -42,6 +42,7 @@ public final class HarbingerClient implements AutoCloseable {
 
     private final List<ClientLane> lanes = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
+    private final WriteOrder writeOrder = new WriteOrder();
     private final Format format;
     private final Map<String, String> searchHeaders = new LinkedHashMap<>();
     private final SuspendWatch suspends;
@@ -111,7 +112,7 @@ public final class HarbingerClient implements AutoCloseable {
 
     /** The registry and the cluster's controls. */
     public Operator operator(String token) {
-        return new Operator(this::nextLane, token);
+        return new Operator(this::nextLane, writeOrder, token);
     }
 
     private ClientLane nextLane() {

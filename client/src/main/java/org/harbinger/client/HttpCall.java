@@ -39,7 +39,13 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         this.request = request;
     }
 
+    /** Cancelling the result, on the lane, ends the call and hangs up on its server. */
     CompletableFuture<T> send() {
+        result.whenComplete((value, cause) -> {
+            if (result.isCancelled()) {
+                giveUp();
+            }
+        });
         start(null);
         return result;
     }
@@ -98,7 +104,13 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     }
 
     private Runnable sendRequest(Attempt attempt) {
-        Line.Message message = request.message().apply(waitLeftMillis());
+        Line.Message message;
+        try {
+            message = request.message().apply(waitLeftMillis());
+        } catch (Refusal unwanted) {
+            fail(unwanted);
+            return () -> {};
+        }
         return attempt.link().line().send(message, new Line.Listener() {
             @Override
             public void replied(Line.Response response) {

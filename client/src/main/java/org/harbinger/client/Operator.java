@@ -4,10 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Release;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.client.transport.Line;
@@ -24,7 +26,8 @@ import tools.jackson.databind.JsonNode;
  * The registry and the cluster's controls, for whoever holds the operator's token. It is thread-safe.
  *
  * <p>A write has been saved by a majority when its future completes. Futures fail with a {@link Refusal}. After
- * {@code UNAVAILABLE} a write may or may not have happened, and is safe to repeat.
+ * {@code UNAVAILABLE} a write may or may not have happened, and is safe to repeat. To give a call up, cancel its
+ * future or time it out: it is then sent no more.
  */
 public final class Operator {
     /** A good size for a bulk call, with about four under way at once. */
@@ -37,12 +40,16 @@ public final class Operator {
     private static final long RECOVERY_WAIT_NANOS = 600_000_000_000L;
 
     private static final String RECOVERIES = "/v1/recoveries";
+    private static final String OVERTAKEN =
+            "its server did not confirm it, and a repeat could undo a later write; repeat it if it is still wanted";
 
     private final Supplier<ClientLane> lanes;
+    private final WriteOrder order;
     private final Map<String, String> headers;
 
-    Operator(Supplier<ClientLane> lanes, String token) {
+    Operator(Supplier<ClientLane> lanes, WriteOrder order, String token) {
         this.lanes = lanes;
+        this.order = order;
         if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
@@ -58,12 +65,15 @@ public final class Operator {
 
     /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
     public CompletableFuture<BulkReport> putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
-        return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), BulkReport.class);
+        List<String> things = dryRun
+                ? List.of()
+                : sensors.stream().map(sensor -> sensorPath(sensor.id())).toList();
+        return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), things, BulkReport.class);
     }
 
     /** Adds those of a backup's lines of {@link SensorState} that are not registered, during a restore. */
     public CompletableFuture<BulkReport> restoreSensors(byte[] jsonLines) {
-        return send("POST", "/v1/restores/current/sensors", jsonLines, BulkReport.class);
+        return send("POST", "/v1/restores/current/sensors", jsonLines, List.of(), BulkReport.class);
     }
 
     public CompletableFuture<SensorState> sensor(String id) {
@@ -72,8 +82,9 @@ public final class Operator {
 
     /** Those of {@code ids}, at most {@link #BATCH_ROWS}, that are registered. */
     public CompletableFuture<List<SensorState>> sensors(List<String> ids, boolean withModels) {
-        return call("POST", "/v1/sensor-lookups?models=" + withModels, Map.of("ids", ids), SensorState.Page.class)
-                .thenApply(SensorState.Page::sensors);
+        return linked(
+                call("POST", "/v1/sensor-lookups?models=" + withModels, Map.of("ids", ids), SensorState.Page.class),
+                SensorState.Page::sensors);
     }
 
     /** One page of all sensors, from the start if {@code cursor} is null. */
@@ -98,16 +109,18 @@ public final class Operator {
     /** Deletes what is at {@code target}, such as {@code /v1/keys/app}. */
     public CompletableFuture<Removal> remove(String target) {
         AtomicInteger tries = new AtomicInteger();
-        return send("DELETE", target, new byte[0], JsonNode.class, tries::incrementAndGet)
-                .thenApply(reply -> reply.path("existed").asBoolean()
+        return linked(
+                send("DELETE", target, new byte[0], WriteOrder.thingAt(target), JsonNode.class, tries),
+                reply -> reply.path("existed").asBoolean()
                         ? Removal.REMOVED
                         : tries.get() == 1 ? Removal.THERE_WAS_NONE : Removal.UNKNOWN);
     }
 
     /** Says whether the last try found such a sensor. See {@link #remove} for what an earlier one may have done. */
     public CompletableFuture<Boolean> deleteSensor(String id) {
-        return call("DELETE", sensorPath(id), null)
-                .thenApply(reply -> reply.path("existed").asBoolean());
+        return linked(
+                call("DELETE", sensorPath(id), null),
+                reply -> reply.path("existed").asBoolean());
     }
 
     public CompletableFuture<Written> putModel(Model model) {
@@ -115,7 +128,9 @@ public final class Operator {
     }
 
     public CompletableFuture<BulkReport> putModels(List<Model> models) {
-        return send("POST", "/v1/models", Json.lines(models), BulkReport.class);
+        List<String> things =
+                models.stream().map(model -> sensorPath(model.id())).toList();
+        return send("POST", "/v1/models", Json.lines(models), things, BulkReport.class);
     }
 
     public CompletableFuture<Model> model(String sensorId) {
@@ -128,14 +143,16 @@ public final class Operator {
 
     /** Call it before registering tens of thousands of sensors. Gives the number of shards that the kind then has. */
     public CompletableFuture<Integer> expect(String kind, Expected expected) {
-        return call("POST", "/v1/kinds/" + Url.encode(kind) + "/expected", expected)
-                .thenApply(reply -> reply.path("shards").asInt());
+        return linked(
+                call("POST", "/v1/kinds/" + Url.encode(kind) + "/expected", expected),
+                reply -> reply.path("shards").asInt());
     }
 
     /** Deletes a kind that has no sensors, and says whether the last try found it. */
     public CompletableFuture<Boolean> deleteKind(String kind) {
-        return call("DELETE", "/v1/kinds/" + Url.encode(kind), null)
-                .thenApply(reply -> reply.path("existed").asBoolean());
+        return linked(
+                call("DELETE", "/v1/kinds/" + Url.encode(kind), null),
+                reply -> reply.path("existed").asBoolean());
     }
 
     public CompletableFuture<List<Kind>> kinds() {
@@ -144,18 +161,20 @@ public final class Operator {
 
     /** Uploads the fitted model that a kind's sensors share. Upload it before theirs. */
     public CompletableFuture<Void> putKindModel(String kind, byte[] model) {
-        return call("PUT", kindModelPath(kind), Model.of(kind, model)).thenAccept(reply -> {});
+        return withoutReply(call("PUT", kindModelPath(kind), Model.of(kind, model)));
     }
 
     /** Empty if none was uploaded. */
     public CompletableFuture<byte[]> kindModel(String kind) {
-        return call("GET", kindModelPath(kind), null, Model.class).thenApply(Model::model);
+        return linked(call("GET", kindModelPath(kind), null, Model.class), Model::model);
     }
 
     /** Adds, changes, pauses or resumes gateways, all or none. */
     public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
-        return send("POST", "/v1/gateways", Json.lines(gateways), JsonNode.class)
-                .thenAccept(reply -> {});
+        List<String> things = gateways.stream()
+                .map(gateway -> "/v1/gateways/" + Url.encode(gateway.id()))
+                .toList();
+        return withoutReply(send("POST", "/v1/gateways", Json.lines(gateways), things, JsonNode.class));
     }
 
     public CompletableFuture<List<Gateway>> gateways() {
@@ -174,8 +193,9 @@ public final class Operator {
 
     /** Halves the {@code count} busiest shards, and gives the number split. */
     public CompletableFuture<Integer> splitBusiest(int count) {
-        return call("POST", "/v1/splits", Map.of("count", count))
-                .thenApply(reply -> reply.path("split").asInt());
+        return linked(
+                call("POST", "/v1/splits", Map.of("count", count)),
+                reply -> reply.path("split").asInt());
     }
 
     /** Any other call of the HTTP API. {@code body}, unless null, is sent as JSON. */
@@ -184,32 +204,59 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<List<T>> list(String name, Class<T[]> type) {
-        return call("GET", "/v1/" + name, null)
-                .thenApply(reply -> List.of(Json.MAPPER.treeToValue(reply.path(name), type)));
+        return linked(
+                call("GET", "/v1/" + name, null), reply -> List.of(Json.MAPPER.treeToValue(reply.path(name), type)));
     }
 
     private <T> CompletableFuture<T> call(String method, String target, @Nullable Object body, Class<T> replyType) {
-        return send(method, target, body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body), replyType);
-    }
-
-    private <T> CompletableFuture<T> send(String method, String target, byte[] body, Class<T> replyType) {
-        return send(method, target, body, replyType, () -> {});
+        byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+        boolean changesOne = !method.equals("GET") && !method.equals("POST");
+        return send(method, target, json, changesOne ? WriteOrder.thingAt(target) : List.of(), replyType);
     }
 
     private <T> CompletableFuture<T> send(
-            String method, String target, byte[] body, Class<T> replyType, Runnable onTry) {
-        ApiRequest<T> request = new ApiRequest<>(
-                method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
-                waitMillis -> {
-                    onTry.run();
-                    return new Line.Message(method, target, headers, body);
-                },
-                target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
-                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
-                reply -> true,
-                null);
+            String method, String target, byte[] body, List<String> things, Class<T> replyType) {
+        return send(method, target, body, things, replyType, new AtomicInteger());
+    }
+
+    /** {@code things} are the paths of what it changes. */
+    private <T> CompletableFuture<T> send(
+            String method, String target, byte[] body, List<String> things, Class<T> replyType, AtomicInteger tries) {
         ClientLane lane = lanes.get();
-        return lane.submit(() -> lane.call(request));
+        return lane.submitUntilGivenUp(givenUp -> {
+            long beganNanos = lane.nowNanos();
+            ApiRequest<T> request = new ApiRequest<>(
+                    method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
+                    waitMillis -> {
+                        boolean repeat = tries.getAndIncrement() > 0;
+                        if (givenUp.getAsBoolean() || (repeat && order.isOvertaken(things, beganNanos))) {
+                            throw new Refusal(Refusal.Code.UNAVAILABLE, OVERTAKEN);
+                        }
+                        return new Line.Message(method, target, headers, body);
+                    },
+                    target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
+                    (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
+                    reply -> true,
+                    null);
+            order.began(things, beganNanos);
+            CompletableFuture<T> call = lane.call(request);
+            call.whenComplete((value, cause) -> order.ended(things));
+            return call;
+        });
+    }
+
+    private static <T, R> CompletableFuture<R> linked(CompletableFuture<T> call, Function<T, R> read) {
+        return givingUp(call, call.thenApply(read));
+    }
+
+    private static CompletableFuture<Void> withoutReply(CompletableFuture<?> call) {
+        return givingUp(call, call.thenAccept(reply -> {}));
+    }
+
+    /** Whoever gives up {@code derived} gives up the call. */
+    private static <R> CompletableFuture<R> givingUp(CompletableFuture<?> call, CompletableFuture<R> derived) {
+        derived.whenComplete((value, cause) -> call.cancel(false));
+        return derived;
     }
 
     /** These have a body, and change nothing. */

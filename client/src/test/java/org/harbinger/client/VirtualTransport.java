@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.harbinger.client.transport.Line;
@@ -26,6 +27,8 @@ final class VirtualTransport implements Transport {
     ToIntFunction<URI> status = _ -> 200;
     String answer = ANSWER;
     long replyMillis = 1;
+    LongSupplier otherReplyMillis = () -> 1;
+    int hangUps;
     boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
@@ -53,7 +56,8 @@ final class VirtualTransport implements Transport {
             targets.add(message.target());
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
-            schedule(message.target().startsWith("/v1/search") ? replyMillis * 1_000_000 : 1_000_000, () -> {
+            long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();
+            schedule(millis * 1_000_000, () -> {
                 if (wanted[0]) {
                     onHeard.run();
                     byte[] body =
@@ -61,7 +65,10 @@ final class VirtualTransport implements Transport {
                     listener.replied(new Line.Response(code, null, body, body.length, body.length));
                 }
             });
-            return () -> wanted[0] = false;
+            return () -> {
+                hangUps++;
+                wanted[0] = false;
+            };
         };
     }
 

@@ -1,0 +1,119 @@
+package org.harbinger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.wire.Model;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The first write lies in a stalled server for 5 s, and then gets a 503. Every other is answered at once. */
+class GivenUpWriteTest {
+    private static final Sensor SENSOR = Sensor.of("d 1", "bike-dock", "north", 1, 2);
+    private static final Gateway GATEWAY = new Gateway("north", "127.0.0.1:7500", 5, false);
+
+    interface Write extends Function<Operator, CompletableFuture<?>> {}
+
+    private final VirtualTransport world = new VirtualTransport();
+    private final HarbingerClient client =
+            HarbingerClient.to("http://a", "http://b").buildOn(() -> world);
+
+    GivenUpWriteTest() {
+        world.answer = "{}";
+        world.status = _ -> isFirstWrite() ? 503 : 200;
+        world.otherReplyMillis = () -> isFirstWrite() ? 5_000 : 1;
+    }
+
+    static Stream<Write> writes() {
+        return Stream.of(
+                operator -> operator.putSensor(SENSOR),
+                operator -> operator.putSensors(List.of(SENSOR), false),
+                operator -> operator.putModels(List.of(Model.of(SENSOR.id(), new byte[1]))),
+                operator -> operator.call("PATCH", "/v1/sensors/d%201", Map.of("paused", true)),
+                operator -> operator.deleteSensor(SENSOR.id()),
+                operator -> operator.remove("/v1/gateways/north"),
+                operator -> operator.putGateways(List.of(GATEWAY)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void oneThatTheAppHasGivenUpIsHungUpOnAndNotSentAgain(Write write) {
+        CompletableFuture<?> first = start(write);
+        int hangUps = world.hangUps;
+
+        first.completeExceptionally(new TimeoutException());
+        world.runMillis(1);
+        assertThat(world.hangUps).isEqualTo(hangUps + 1);
+
+        world.runMillis(40_000);
+        assertThat(writesSent()).isOne();
+    }
+
+    @Test
+    void oneThatIsCancelledBeforeItLeavesIsNeverSent() {
+        client.operator("token").deleteSensor("1").cancel(false);
+        world.runMillis(40_000);
+
+        assertThat(writesSent()).isZero();
+    }
+
+    @ParameterizedTest
+    @MethodSource("writes")
+    void noRepeatFollowsALaterWriteToTheSameThing(Write write) {
+        CompletableFuture<?> first = start(write);
+
+        assertThat(start(operator -> operator.deleteSensor(SENSOR.id()))).isCompleted();
+        assertThat(start(operator -> operator.remove("/v1/gateways/north"))).isCompleted();
+        world.runMillis(40_000);
+
+        assertThat(writesSent()).isEqualTo(3);
+        assertThat(first.exceptionNow()).hasMessageContaining("could undo a later write");
+    }
+
+    @Test
+    void aWriteToAnotherThingOrALookStopsNoRepeat() {
+        CompletableFuture<?> first = start(operator -> operator.deleteSensor(SENSOR.id()));
+
+        var _ = start(operator -> operator.deleteSensor("d 10"));
+        var _ = start(operator -> operator.sensor(SENSOR.id()));
+        var _ = start(operator -> operator.putSensors(List.of(SENSOR), true));
+        world.runMillis(40_000);
+
+        assertThat(first).isCompleted();
+    }
+
+    @Test
+    void writesThatBeginTogetherAreBothSaved() {
+        List<CompletableFuture<Boolean>> both =
+                Stream.of("1", "1").map(client.operator("token")::deleteSensor).toList();
+        world.runMillis(40_000);
+
+        assertThat(both).allSatisfy(write -> assertThat(write).isCompleted());
+    }
+
+    private CompletableFuture<?> start(Write write) {
+        CompletableFuture<?> outcome = write.apply(client.operator("token"));
+        world.runMillis(100);
+        return outcome;
+    }
+
+    private boolean isFirstWrite() {
+        return writesSent() == 1 && isWrite(world.targets.getLast());
+    }
+
+    private long writesSent() {
+        return world.targets.stream().filter(GivenUpWriteTest::isWrite).count();
+    }
+
+    private static boolean isWrite(String target) {
+        return !target.equals(ServerLink.PING.target());
+    }
+}

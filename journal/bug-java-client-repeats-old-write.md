@@ -1,0 +1,18 @@
+# The Java client repeated an old write, and undid a later one
+
+**How it showed.** A tester, on real servers, paused one of three. Writes that had gone to it hung. The app cancelled them, timed them out or only stopped waiting, and wrote to the same sensors again, with success. When the server woke, 12 of 12 of those later writes were undone. With a plain HTTP client none was.
+
+**Cause.** The server rightly gave the old write a 503, and the client sent it to the next server, where it was new. Nothing passed the end of the app's future on to the call.
+
+**Fix.** Ending a future that `Operator` returned hangs up and ends the call. And a client sends no write a second time once it has begun another to the same thing, over 40 ms later; the old one fails with `UNAVAILABLE`. That covers the rows of `putSensors`, `putModels` and `putGateways`, but not those of a bulk path that is reached through `call`.
+
+Never repeating after a 503 would be simpler, but one stall of a server would then fail an import or a restore.
+A call that its app still waits for is repeated past another client's write. The two calls overlap, so either may come last.
+
+**What failed first.** The first attempt passed.
+
+**Test.** 15 cases of `GivenUpWriteTest` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** An app that overlaps its writes to one thing can get `UNAVAILABLE` for the earlier during a failover. A write that is timed out no longer goes on in the background. The client keeps the id of each row that is under way; speed was not measured.
