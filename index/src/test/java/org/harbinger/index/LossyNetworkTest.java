@@ -11,12 +11,29 @@ import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossyNetworkTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void aTenthOfPacketsLostCostsOnlyTime(int servers) {
         assertThat(searchFor(lossyCluster(servers), 30)).allMatch(Answer::complete);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a first stall is taken for a failure", withExceptions = AssertionError.class)
+    void soDoesALossThatBeginsAfterALongCalm() {
+        for (int seed = 1; seed <= 5; seed++) {
+            TestCluster cluster = new TestCluster(seed, 3);
+            cluster.register(200);
+            cluster.settle();
+            cluster.runSeconds(70);
+            searchFor(cluster, 1);
+
+            cluster.sim.network().losePackets(0.1);
+
+            assertThat(searchFor(cluster, 3)).allMatch(Answer::complete);
+        }
     }
 
     @Test
