@@ -56,18 +56,27 @@ final class PinStore {
         rpc.register(Service.FIND_PINS.number(), (_, hash) -> CompletableFuture.completedFuture(get(hash)));
     }
 
-    /** Has this server keep some pins, and the first of {@code others}. */
-    KeptPins keep(Pins pins, List<String> others) {
+    /** {@code isSafe} is false if there are other keepers, and none has said in time that it has the pins. */
+    record Receipt(KeptPins name, boolean isSafe) {}
+
+    /** Has this server keep some pins, and the first of {@code others}. Completes on {@code loop}, where it must be called. */
+    CompletableFuture<Receipt> keep(Pins pins, List<String> others, Duration patience, Loop loop) {
         ByteString encoded = pins.toByteString();
         List<String> keepers = Stream.concat(Stream.of(rpc.self()), others.stream())
                 .distinct()
                 .limit(MOST_KEEPERS)
                 .toList();
-        keepers.stream().skip(1).forEach(keeper -> rpc.send(keeper, Service.KEEP_PINS.number(), encoded));
-        return KeptPins.newBuilder()
+        KeptPins name = KeptPins.newBuilder()
                 .setHash(put(pins.getApp(), encoded))
                 .addAllKeepers(keepers)
                 .build();
+        CompletableFuture<Boolean> safe = new CompletableFuture<>();
+        Futures.each(
+                        keepers.subList(1, keepers.size()),
+                        keeper -> rpc.call(keeper, Service.KEEP_PINS.number(), encoded, patience)
+                                .handleAsync((_, failure) -> failure == null && safe.complete(true), loop))
+                .thenAccept(replies -> safe.complete(replies.isEmpty()));
+        return safe.thenApply(isSafe -> new Receipt(name, isSafe));
     }
 
     /** Completes on {@code loop}, where it must be called, or fails with a {@link Refusal}. */
