@@ -22,6 +22,7 @@ import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
 import org.eclipse.californium.core.coap.Token;
+import org.eclipse.californium.elements.AddressEndpointContext;
 import org.eclipse.californium.elements.util.Bytes;
 import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.wire.Arm;
@@ -72,6 +73,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private final CoapSocket socket;
     private final MessageIds ids;
     private final Clock clock;
+    private final Addresses addresses;
     private final Tokens tokens;
     private final Reports reports;
     private final SecureRandom random = new SecureRandom();
@@ -82,7 +84,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
 
-    CoapLink(int port, Tokens tokens, Clock clock, Reports reports) throws IOException {
+    CoapLink(int port, Tokens tokens, Clock clock, Addresses addresses, Reports reports) throws IOException {
+        this.addresses = addresses;
         this.socket = new CoapSocket(port);
         this.ids = new MessageIds(clock, tokens);
         this.clock = clock;
@@ -93,7 +96,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     @Override
     public Optional<Answer> ask(URI device, Duration patience) throws IOException {
-        Request request = Request.newGet().setURI(device);
+        Request request = get(device);
         request.setConfirmable(false).setToken(Bytes.createBytes(random, Tokens.BYTES));
         return exchange(request, null, patience).flatMap(response -> answerIn(response, OptionalLong.empty()));
     }
@@ -153,8 +156,15 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         return hold.single();
     }
 
-    private static Request observing(URI device, byte[] token) {
-        Request request = Request.newGet().setURI(device);
+    /** With no destination set, the library would look the name up itself. */
+    private Request get(URI device) throws IOException {
+        Request request = Request.newGet();
+        request.setDestinationContext(new AddressEndpointContext(addresses.of(device)));
+        return request.setURI(device);
+    }
+
+    private Request observing(URI device, byte[] token) throws IOException {
+        Request request = get(device);
         request.setConfirmable(true).setToken(token);
         return request;
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
@@ -27,6 +28,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final Map<String, URI> devices;
     private final Duration patience;
     private final SampleClock clock;
+    private final Addresses addresses;
     private final HttpLink http;
     private final CoapLink coap;
     private volatile @Nullable Listener listener;
@@ -35,16 +37,34 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     public DeviceRadio(
             Map<String, URI> devices, Duration patience, int coapPort, String secret, EventLoopGroup loops, Clock clock)
             throws IOException {
+        this(devices, patience, coapPort, secret, loops, clock, new Addresses());
+    }
+
+    DeviceRadio(
+            Map<String, URI> devices,
+            Duration patience,
+            int coapPort,
+            String secret,
+            EventLoopGroup loops,
+            Clock clock,
+            Addresses addresses)
+            throws IOException {
+        this.addresses = addresses;
         this.devices = Devices.distinct(devices);
         this.patience = patience;
         this.clock = new SampleClock(clock, loops);
-        this.http = new HttpLink(loops, this.clock);
-        this.coap = new CoapLink(coapPort, new Tokens(secret), clock, this::heard);
+        this.http = new HttpLink(loops, this.clock, addresses);
+        this.coap = new CoapLink(coapPort, new Tokens(secret), clock, addresses, this::heard);
     }
 
     @Override
     public boolean reaches(String sensor) {
         return devices.containsKey(sensor);
+    }
+
+    @Override
+    public CompletableFuture<?> prepare(String sensor) {
+        return addresses.lookUp(Objects.requireNonNull(devices.get(sensor)));
     }
 
     @Override

@@ -24,7 +24,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,11 +43,13 @@ final class HttpLink implements DeviceLink {
 
     private final Bootstrap bootstrap;
     private final Clock clock;
+    private final Addresses addresses;
     private final SslContext tls = SslContextBuilder.forClient()
             .endpointIdentificationAlgorithm("HTTPS")
             .build();
 
-    HttpLink(EventLoopGroup loops, Clock clock) throws IOException {
+    HttpLink(EventLoopGroup loops, Clock clock, Addresses addresses) throws IOException {
+        this.addresses = addresses;
         this.clock = clock;
         // After an ordinary close TCP goes on resending for minutes, and the request could arrive long after its
         // outcome
@@ -80,7 +81,7 @@ final class HttpLink implements DeviceLink {
                                         new Exchange(device, sentMillis, answer));
                     }
                 })
-                .connect(InetAddress.getByName(device.getHost()), port);
+                .connect(addresses.of(device));
         connecting.addListener(attempt -> {
             if (!attempt.isSuccess()) {
                 answer.complete(Optional.empty());

@@ -71,7 +71,7 @@ class BinaryReplyTest {
         EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
         try {
             URI url = URI.create("http://127.0.0.1:" + device.getAddress().getPort());
-            return new HttpLink(loops, STILL)
+            return new HttpLink(loops, STILL, new Addresses())
                     .ask(url, Duration.ofSeconds(30))
                     .map(answer -> Payloads.read(answer.body(), answer.cachedMillis(), 0, 0))
                     .orElse(Reply.NONE);

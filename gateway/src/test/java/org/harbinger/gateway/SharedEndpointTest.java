@@ -38,7 +38,7 @@ class SharedEndpointTest {
                 .setBurst(3)
                 .build();
         try (DatagramSocket proxy = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-                CoapLink link = new CoapLink(0, new Tokens("k"), RealHost.CLOCK, (_, _, _, _) -> {})) {
+                CoapLink link = new CoapLink(0, new Tokens("k"), RealHost.CLOCK, new Addresses(), (_, _, _, _) -> {})) {
             Thread.ofPlatform().daemon().start(() -> serve(proxy));
             URI armed = URI.create("coap://127.0.0.1:" + proxy.getLocalPort() + "/one");
             var _ = link.arm("s", armed, 1, arm, PATIENCE);

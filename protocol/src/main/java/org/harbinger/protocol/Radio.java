@@ -1,6 +1,7 @@
 package org.harbinger.protocol;
 
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Arming;
@@ -10,6 +11,14 @@ import org.harbinger.protocol.wire.Result;
 public interface Radio {
     /** Whether there is such a sensor. This must not contact it. */
     boolean reaches(String sensor);
+
+    /**
+     * Does what may delay a transmission, such as looking up a name, without contacting the sensor. A probe joins the queue
+     * only when this has ended, within a bounded time and on any thread, so its deadline and airtime are judged afterwards.
+     */
+    default CompletableFuture<?> prepare(String sensor) {
+        return CompletableFuture.allOf();
+    }
 
     /**
      * Transmits one request, once, with no retry at any layer. Calls {@code done} exactly once, from any thread and

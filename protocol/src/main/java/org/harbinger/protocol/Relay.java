@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -246,12 +247,32 @@ public final class Relay implements Receiver {
         byDeadline.add(job);
         if (!radio.reaches(probe.getSensor())) {
             refusals.addOutcomes(finish(job, unsent(Result.RESULT_UNKNOWN_SENSOR)));
-        } else if (queue.size() >= airtime.readsPerWindow()) {
-            refusals.addOutcomes(finish(job, unsent(Result.RESULT_BUSY)));
-        } else {
-            queue.addLast(job);
-            transmitWhatFits();
+            return;
         }
+        CompletableFuture<?> prepared = radio.prepare(probe.getSensor());
+        if (!prepared.isDone()) {
+            var _ = prepared.whenComplete((_, _) -> loop.execute(() -> enqueueLate(job)));
+        } else if (!enqueue(job)) {
+            refusals.addOutcomes(finish(job, unsent(Result.RESULT_BUSY)));
+        }
+    }
+
+    private void enqueueLate(Job job) {
+        if (nowMillis() >= job.deadlineMillis) {
+            report(job, unsent(Result.RESULT_EXPIRED));
+        } else if (!enqueue(job)) {
+            report(job, unsent(Result.RESULT_BUSY));
+        }
+    }
+
+    /** False if the queue is full. */
+    private boolean enqueue(Job job) {
+        if (queue.size() >= airtime.readsPerWindow()) {
+            return false;
+        }
+        queue.addLast(job);
+        transmitWhatFits();
+        return true;
     }
 
     private void transmitWhatFits() {

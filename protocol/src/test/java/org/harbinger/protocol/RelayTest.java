@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -37,6 +38,7 @@ class RelayTest {
         final List<Long> sentSeqs = new ArrayList<>();
         final List<Long> sentMillis = new ArrayList<>();
         final long bootId;
+        CompletableFuture<?> prepared = CompletableFuture.allOf();
 
         Bench() {
             ask("g1", List.of());
@@ -47,6 +49,11 @@ class RelayTest {
         @Override
         public boolean reaches(String sensor) {
             return !sensor.equals("nobody");
+        }
+
+        @Override
+        public CompletableFuture<?> prepare(String sensor) {
+            return prepared;
         }
 
         @Override
@@ -109,6 +116,29 @@ class RelayTest {
                 .addAllProbes(probes)
                 .build()
                 .toByteArray();
+    }
+
+    @Test
+    void probesThatWaitedForTheRadioAreHeldToTheirDeadlinesAndItsRate() {
+        Bench bench = new Bench();
+        bench.prepared = new CompletableFuture<>();
+        bench.ask(
+                "g1",
+                IntStream.range(0, 60)
+                        .mapToObj(seq -> bench.probe(seq, seq < 20 ? 2_000 : 60_000))
+                        .toList());
+        bench.runMillis(5_000);
+        assertThat(bench.sentSeqs).isEmpty();
+
+        bench.prepared.completeExceptionally(new IllegalStateException());
+        bench.runMillis(900);
+        assertThat(bench.sentSeqs).hasSizeBetween(1, READS_PER_SECOND);
+
+        bench.runMillis(5_000);
+        assertThat(bench.sentSeqs).allMatch(seq -> seq >= 20);
+        assertThat(bench.count(Result.RESULT_EXPIRED)).isEqualTo(20);
+        assertThat(bench.count(Result.RESULT_BUSY)).isEqualTo(40 - bench.sentSeqs.size());
+        assertThat(bench.outcomes()).hasSize(60);
     }
 
     @Test
