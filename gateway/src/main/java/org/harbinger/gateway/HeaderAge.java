@@ -17,9 +17,11 @@ final class HeaderAge {
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
 
     /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
-    private static final Pattern CACHE_REPORT = Pattern.compile("(?i)(.*-)?cache(-status)?");
+    private static final Pattern CACHE_REPORT = Pattern.compile("(?i)(.*-)?cached?(-status)?");
 
     private static final Pattern HIT = Pattern.compile("(?i)(^|[,;_])\\s*+(hit|stale|updating)(?![^\\s,;_])");
+
+    private static final Pattern CACHE_HITS = Pattern.compile("(?i)(.*-)?cache-hits");
 
     private HeaderAge() {}
 
@@ -34,8 +36,10 @@ final class HeaderAge {
             ages.add(UNREADABLE_MILLIS);
         }
         for (Map.Entry<String, String> header : headers) {
-            if (CACHE_REPORT.matcher(header.getKey()).matches()
-                    && HIT.matcher(header.getValue()).find()) {
+            if ((CACHE_REPORT.matcher(header.getKey()).matches()
+                            && HIT.matcher(header.getValue()).find())
+                    || (CACHE_HITS.matcher(header.getKey()).matches()
+                            && header.getValue().matches(".*[1-9].*"))) {
                 ages.add(0);
             }
         }

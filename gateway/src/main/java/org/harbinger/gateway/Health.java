@@ -24,15 +24,29 @@ final class Health {
 
     private static final Pattern PAST_FAULT = holding("last|previous|count|counter|total|rate");
     /** A fault under such a key is in something that does not take the reading, or is only a setting's name. */
-    private static final Pattern ASIDE = holding("packets|(crc|tx|rx)_errors|wifi|battery|gps|ntp"
-            + "|threshold$|fault_detection|error_correction|fail_safe|relative_error");
+    private static final Pattern ASIDE = holding(
+            "packets|(crc|tx|rx)_errors|wifi|battery|gps|ntp"
+                    + "|threshold$|(fault|error)_threshold_([cfsv]|[cm]?m|ms|pct|percent)$|fault_detection|error_correction|fail_safe|relative_error");
     /** The reading may be of these, or come through them. So only a count of the broken, or one in a list, is aside. */
     private static final Pattern PARTS = holding("docks|bikes|slots|mqtt");
 
-    private static final Pattern BROKEN = holding("broken|faulty|defective|malfunctioning|bad|failed|failures");
+    private static final Pattern ONE_PART = Pattern.compile(
+            "((dock|slot|bike|bay|stand)_?)?([a-z]?_?\\d+|\\d+_?[a-z])|((dock|slot|bike|bay|stand)_)?[a-z]");
+    private static final Pattern BROKEN =
+            holding("broken|faulty|defective|malfunctioning|bad|failed|failures|with_(errors|faults)");
+    private static final Pattern SURELY_BROKEN = holding("broken|faulty|defective");
+    /** As in "1 broken" or "dock 3 faulty". */
+    private static final Pattern SOME_BROKEN = Pattern.compile("(.*_)?\\d{1,2}_" + SURELY_BROKEN.pattern());
     /** Beside one of these, it is the counting that has failed. */
     private static final Pattern COUNTING =
             holding("read|reads|reading|readout|measurement|sample|sensor|detector|bus|poll|query|scan|data|value");
+
+    /** A verdict on what was measured. Only a bare word of failure counts there: a level may be "unhealthy", and the air "bad". */
+    private static final Pattern VERDICT_KEY = Pattern.compile("(last_|water_|free_|available_|num_)?"
+            + "((value|read|readout|measurement|sample|probe|detector|count|counter|level|occupancy|pm(25|2_5|10)?)"
+            + "_(status|quality)|(docks|bikes|slots)_(available_|count_)?(quality|state|health|status_code))");
+
+    private static final Pattern FAILURE = Pattern.compile("err|error|fault|faulty|failed|invalid|bad");
 
     /** What the keys that lead to a member are about. */
     private enum Subject {
@@ -73,8 +87,11 @@ final class Health {
     private static final Pattern ABSENT_KEY =
             Pattern.compile("(is_)?([a-z]+ly_)?(unavailable|not_available|unresponsive|down|dead|suspended|stopped)");
 
-    /** Under {@code down}, this is a link's rate. */
-    private static final Pattern AMOUNT = Pattern.compile("\\d");
+    /** Under {@code down}, this is a link's rate, unless it is a length of time. */
+    private static final Pattern AMOUNT =
+            Pattern.compile("(?i)\\d[\\d.]*+ ?+(?!(s|h|d|secs?|seconds?|mins?|minutes?|hrs?|hours?|days?)\\b)");
+
+    private static final Pattern SYSTEM_KEY = Pattern.compile("system|diagnostics");
 
     private static final Pattern DOUBTFUL_KEY = Pattern.compile(
             "(.*_)?(offline|disconnected|out_of_(service|order)|degraded|warming_up|calibrating|suspect|warnings?)");
@@ -159,16 +176,42 @@ final class Health {
         boolean whole = ofTheDevice && WHOLE_DEVICE_KEY.matcher(key).matches();
         if (reports && (member.isString() || (member.isNumber() && key.matches("(.*_)?(status|code)")))) {
             noteStatus(textOf(member), whole, whole && STATUS_KEY.matcher(key).matches());
-            faulty |= subject == Subject.PARTS && key.matches("(.*_)?status") && isFault(textOf(member));
+            faulty |= subject == Subject.PARTS && key.matches("(.*_)?status") && isFaultOfAll(textOf(member));
             doubtful |= member.isNumber() && member.numberValue().doubleValue() < 0;
         } else if (member.isString() && !NAME_KEY.matcher(key).matches()) {
             noteText(textOf(member));
+        }
+        if (ofTheDevice && !inAList) {
+            noteVerdicts(key, member);
         }
         member.forEachEntry((name, inner) ->
                 note((cache ? "cache_" : "") + Remarks.words(name), inner, whole, reports, false, subject));
         if (member.isArray()) {
             member.forEach(inner -> note(key, inner, inner.isValueNode() && ofTheDevice, reports, true, subject));
         }
+    }
+
+    private void noteVerdicts(String key, JsonNode member) {
+        faulty |= isFailure(key, member);
+        if (PARTS.matcher(key).matches()) {
+            member.forEachEntry((name, inner) -> faulty |= isFailure(key + "_" + Remarks.words(name), inner));
+        } else if (SYSTEM_KEY.matcher(key).matches() && !member.has("up")) {
+            doubtful |= member.path("down").asString("").equals("1");
+        }
+    }
+
+    private static boolean isFailure(String key, JsonNode member) {
+        return member.isValueNode()
+                && VERDICT_KEY.matcher(key).matches()
+                && !(key.startsWith("pm") && textOf(member).equals("bad"))
+                && (FAILURE.matcher(textOf(member)).matches()
+                        || (key.endsWith("_code") && textOf(member).matches("[45]\\d\\d")));
+    }
+
+    private static boolean isFaultOfAll(String status) {
+        return isFault(status)
+                && (!SOME_BROKEN.matcher(status).matches()
+                        || COUNTING.matcher(status).matches());
     }
 
     private static Subject subjectOf(String key, JsonNode member, Subject outer) {
@@ -180,10 +223,15 @@ final class Health {
             return Subject.READING;
         }
         boolean listsThem = member.isArray() && ofParts && !FAULT.matcher(key).matches();
-        boolean countsBroken = (member.isNumber() || member.isArray())
+        boolean spellsCounts = member.isObject()
+                ? member.valueStream().allMatch(JsonNode::isNumber)
+                : member.asString("").matches("\\d+");
+        boolean countsBroken = (member.isNumber()
+                        || member.isArray()
+                        || (spellsCounts && SURELY_BROKEN.matcher(key).matches()))
                 && BROKEN.matcher(key).matches()
                 && !COUNTING.matcher(key).matches();
-        boolean oneOfThem = member.isObject() && key.matches("\\d+");
+        boolean oneOfThem = member.isObject() && ONE_PART.matcher(key).matches();
         return listsThem || oneOfThem || countsBroken ? Subject.ASIDE : Subject.PARTS;
     }
 

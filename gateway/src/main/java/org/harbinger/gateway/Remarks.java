@@ -37,6 +37,14 @@ final class Remarks {
             "\\d{4}[-/.]\\d\\d?[-/.]\\d|\\d[-/.]\\d\\d?[-/.]\\d{4}|\\d/\\d\\d?/\\d\\d|\\d:\\d\\d|\\d{8}T\\d|\\d{12}"
                     + "|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ ,.-]+\\d|\\bago\\b",
             Pattern.CASE_INSENSITIVE);
+    /** Keys such as "junction-1" and a MAC address, which only have the look of a day in June or of an hour. */
+    private static final Pattern THING_KEY = Pattern.compile(
+            "(?!.*(?<![a-z])(ago\\b|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\\b"
+                    + "|jan[uv]|febr|mar[csz]|apri|ju[nl][eiy]|augu|sept|oct[ou]b|nov[ei]|dece))[a-z _.-]+\\d{1,3}"
+                    + "|(?=.*[a-f])(\\p{XDigit}{2}:){5}\\p{XDigit}{2}",
+            Pattern.CASE_INSENSITIVE);
+
+    private static final Pattern DAY_KEY = Pattern.compile("20\\d\\d(0[1-9]|1[0-2])(0[1-9]|[12]\\d|3[01])");
     /** Smaller numbers are not taken for times by their look. It is 2000 in seconds since 1970. */
     private static final double LEAST_UNIX_SECONDS = 946_684_800;
     /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
@@ -71,7 +79,8 @@ final class Remarks {
     /** A key may be the time of its member. It may also be an address or a tariff's hour, so most only raise doubt. */
     private void noteEntry(String name, JsonNode member) {
         JsonNode key = StringNode.valueOf(name);
-        if (looksLikeTime(key)) {
+        if (DAY_KEY.matcher(name).matches()
+                || (looksLikeTime(key) && !THING_KEY.matcher(name).matches())) {
             long millis = unixMillis(key);
             if (isRecent(millis)) {
                 takenBy(millis);

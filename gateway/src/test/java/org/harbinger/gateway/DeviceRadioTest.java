@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
@@ -38,10 +39,13 @@ import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
+import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts transmissions where they matter: at the device. The CoAP device is libcoap's example server. */
 @Timeout(120)
@@ -170,6 +174,8 @@ class DeviceRadioTest {
                 "X-Cache: Hit from cloudfront",
                 "X-Cache: TCP_MEM_HIT",
                 "X-Cache-Status: STALE",
+                "X-Cached: HIT",
+                "X-Cache-Hits: 0, 3",
                 "Cache-Status: edge; hit")) {
             assertThat(readHttpBytes(answerWith(header), false).result())
                     .as(header)
@@ -262,6 +268,44 @@ class DeviceRadioTest {
                 () -> wall = () -> sampledMillis);
 
         assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coap", "http"})
+    void aNameIsLookedUpBeforeTheTransmissionAndNotInIt(String scheme) throws Exception {
+        CompletableFuture<InetAddress> nameServer = new CompletableFuture<>();
+        AtomicInteger lookups = new AtomicInteger();
+        Addresses addresses = new Addresses(_ -> {
+            lookups.incrementAndGet();
+            return nameServer.join();
+        });
+        InetAddress here = InetAddress.getByName("127.0.0.2");
+        try (ServerSocket http = new ServerSocket(0, 1, here);
+                DatagramSocket coap = new DatagramSocket(0, here)) {
+            URI url = URI.create(
+                    scheme + "://localhost:" + (scheme.equals("http") ? http.getLocalPort() : coap.getLocalPort()));
+            try (DeviceRadio radio = new DeviceRadio(
+                    Map.of("s", url), Duration.ofSeconds(30), 0, "secret", loops, RealHost.CLOCK, addresses)) {
+                List<CompletableFuture<?>> prepared = List.of(radio.prepare("s"), radio.prepare("s"));
+                assertThat(prepared).noneMatch(CompletableFuture::isDone);
+                nameServer.complete(here);
+                prepared.forEach(CompletableFuture::join);
+
+                radio.transmit("s", 1, _ -> {});
+
+                http.setSoTimeout(30_000);
+                coap.setSoTimeout(30_000);
+                if (scheme.equals("http")) {
+                    http.accept().close();
+                } else {
+                    DatagramPacket request = new DatagramPacket(new byte[100], 100);
+                    coap.receive(request);
+                    assertThat(new String(request.getData(), StandardCharsets.ISO_8859_1))
+                            .contains("localhost");
+                }
+                assertThat(lookups).hasValue(1);
+            }
+        }
     }
 
     private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {

@@ -9,7 +9,6 @@ import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MoreRemarksTest {
     private static final long SENT = 1_800_000_000_000L;
@@ -95,6 +94,11 @@ class MoreRemarksTest {
                 "\"system\": {\"down\": true}",
                 "\"sensors\": [{\"dead\": true}]",
                 "\"down\": 1",
+                "\"down\": \"3 hours\"",
+                "\"system\": {\"down\": 1}",
+                "\"log\": {\"20270115\": 0}",
+                "\"log\": {\"Jan 15\": 0}",
+                "\"log\": {\"octobre 3\": 0}",
                 "\"responsive\": false",
                 "\"sensor_alive\": false",
                 "\"is_data_available\": false",
@@ -183,6 +187,8 @@ class MoreRemarksTest {
                 "\"not_fresh\": false",
                 "\"link\": {\"up\": 1, \"down\": 1}, \"down\": \"48 kbit/s\"",
                 "\"keep_alive\": false",
+                "\"lanes\": {\"junction-1\": 1}",
+                "\"peers\": {\"00:1b:44:11:3a:b7\": -70}",
                 "\"availability\": \"unavailable\"",
                 "\"docks_unavailable\": 2",
                 "\"is_available\": false",
@@ -206,6 +212,16 @@ class MoreRemarksTest {
                 "\"docks\": {\"3\": {\"status\": \"error\"}}",
                 "\"docks\": {\"3\": {\"error\": \"jam\"}}",
                 "\"crc_errors\": 2",
+                "\"slots\": {\"slot_3\": {\"status\": \"faulty\"}}",
+                "\"docks_status\": \"1 broken\"",
+                "\"broken_docks\": \"1\"",
+                "\"broken_bikes\": {\"electric\": 1}",
+                "\"docks_with_errors\": 1",
+                "\"fault_threshold_c\": 80",
+                "\"pm25_quality\": \"bad\"",
+                "\"level_status\": \"out of range\"",
+                "\"signal_quality\": \"bad\"",
+                "\"mqtt\": {\"state\": \"failed\"}",
                 "\"bad_packets\": 1",
                 "\"wifi\": {\"rssi\": -60, \"failed_connects\": 2}",
                 "\"battery_ok\": false",
@@ -227,6 +243,15 @@ class MoreRemarksTest {
                 "\"bikes_valid\": false",
                 "\"bikes_valid\": 0",
                 "\"bikes_error\": 1",
+                "\"bikes_state\": \"error\"",
+                "\"bikes\": {\"health\": \"faulty\"}",
+                "\"bikes_status_code\": 500",
+                "\"measurement_status\": \"error\"",
+                "\"water_level_quality\": \"bad\"",
+                "\"pm25_status\": \"invalid\"",
+                "\"docks_status\": \"2 sensor faulty\"",
+                "\"docks\": {\"i2c\": {\"status\": \"error\"}}",
+                "\"error_threshold_exceeded\": true",
                 "\"bikes_status\": \"error\"",
                 "\"bikes\": {\"status\": \"error\"}",
                 "\"bikes_read_failed\": 1",
@@ -244,13 +269,11 @@ class MoreRemarksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a key of digits names one dock", withExceptions = AssertionError.class)
     void oneFaultyDockWithANameDoesNotSilenceItsStation() {
         assertThat(read("\"docks\": {\"A3\": {\"status\": \"error\"}}")).isNotEqualTo(Result.RESULT_NO_REPLY);
     }
 
     @Test
-    @ExpectedToFail(value = "of the parts, only a status is heeded", withExceptions = AssertionError.class)
     void aCountOfBadQualityIsNoReply() {
         assertThat(read("\"bikes_quality\": \"bad\"")).isEqualTo(Result.RESULT_NO_REPLY);
     }
