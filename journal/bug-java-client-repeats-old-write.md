@@ -11,7 +11,7 @@ A call that its app still waits for is repeated past another client's write. The
 
 **What failed first.** The first attempt passed.
 
-**Test.** 15 cases of `GivenUpWriteTest` fail without the fix.
+**Test.** 15 cases of `GivenUpWriteTest` fail without the fix. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one.
 
 **Checked.** Not yet.
 

@@ -22,9 +22,6 @@ None is a find: each was read from the code, or seen once.
 | | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
 | | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
 | Clients | At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. A write whose reply is withheld on an open connection fails after 35 s, though it was saved. |
-| | The map's timer for expiry ignores counted matches. `timeoutMs: "3s"` fails with "no server answered in time". |
-| Gateway | `X-Cached: HIT`, `X-Cache-Hits: 3`, the key `20270106`, `"down": "3 hours"` and `"system": {"down": 1}` still verify. A reply with the key `junction-1` no longer does. |
-| Import | `# T/K`, `# air_temperature_K` and `nmol mol-1` are learnt unconverted. `uncertainty (K)`, `in Kelvin Hall`, the footer `Version,2,2026` and a `lat_ref` of `48.0` refuse a good file. The row `z,48,81,` is stored at 48, 81. |
 
 ## Leads that were no bug
 

@@ -119,7 +119,7 @@ final class CsvRows {
         } else {
             if (width(fields) == 1) {
                 rows.remark(line, fields.getFirst());
-            } else if (lineOfWords > 0 && !looksLikeData(fields)) {
+            } else if (lineOfWords > 0 && (!looksLikeData(fields) || hasYearForPlace(fields))) {
                 refuse(line, fields, "is below a line of words, which may be another header");
                 return;
             } else if (lineOfWords > 0) {
@@ -248,6 +248,13 @@ final class CsvRows {
                 || (width(fields) == width(names)
                         && ((hasNumbers(fields) && dates < (timed ? 2 : 1))
                                 || cell(fields, Column.URL).contains("://")));
+    }
+
+    /** As in the footer "Version,2,2026". */
+    private boolean hasYearForPlace(List<String> fields) {
+        return width(fields) <= names.size()
+                && Stream.of(Column.LAT, Column.LON)
+                        .anyMatch(axis -> cell(fields, axis).matches("20\\d\\d"));
     }
 
     /** A title is skipped. What may be data is refused, since nothing says which columns it has. */

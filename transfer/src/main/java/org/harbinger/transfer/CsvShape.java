@@ -39,6 +39,9 @@ final class CsvShape {
     private final List<String> header;
     private final int cells;
 
+    /** Whether an opening row has a number like a coordinate in the last named column. */
+    private final boolean endsPrecisely;
+
     /** Whether a row has had a cell beyond the header's names. */
     private boolean unnamedInUse;
 
@@ -51,6 +54,10 @@ final class CsvShape {
     CsvShape(List<String> header, List<List<String>> opening) {
         this.header = header;
         unnamedInUse = opening.stream().anyMatch(this::usesUnnamed);
+        int last = width(header) - 1;
+        endsPrecisely = opening.stream()
+                .anyMatch(row ->
+                        last < row.size() && PRECISE.matcher(row.get(last)).matches());
         Map<Integer, Integer> votes = new HashMap<>(Map.of(header.size(), 0));
         opening.stream()
                 .filter(row -> row.size() >= width(header) && width(row) <= header.size())
@@ -97,8 +104,17 @@ final class CsvShape {
         int named = width(header);
         return !unnamedInUse
                 && width(row) == named
+                && !(row.size() > cells && mayEndInDecimalComma(row.subList(0, named)))
                 && (row.size() == named
                         || Stream.of(Column.LAT, Column.LON).anyMatch(axis -> isOnlyAt(named - 1, axis, layout)));
+    }
+
+    /** Among rows such as "a,48.851,2.351", the row "z,48,81," has a latitude of 48.81 and no longitude. */
+    private boolean mayEndInDecimalComma(List<String> row) {
+        return endsPrecisely
+                && row.size() >= 2
+                && WHOLE.matcher(row.get(row.size() - 2)).matches()
+                && row.getLast().matches("\\d+");
     }
 
     private boolean usesUnnamed(List<String> row) {

@@ -52,6 +52,9 @@ final class Hemispheres {
     /** Under a name such as {@code lat_ref}, this is another coordinate. A whole number may be a sign. */
     private static final Pattern FRACTION = Pattern.compile("-?\\d++[.,]0*+[1-9]\\d*+");
 
+    /** So is this, if it is next to the row's own. */
+    private static final Pattern ROUNDED = Pattern.compile("(-?(?:[2-9]|[1-9]\\d\\d?))[.,]0++");
+
     private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
     private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:(?:ORTH|OUTH)(?:ERN)?|[EW]|\\.)?");
     private static final Pattern LON_CELL = Pattern.compile("[NS]?([EW])(?:A?E?ST(?:ERN)?|\\.)?");
@@ -178,7 +181,7 @@ final class Hemispheres {
             Pattern foreign = side.axis == Column.LAT ? OTHER_LAT_CELL : OTHER_LON_CELL;
             Refusal.require(
                     isSure(side.axis, name)
-                            ? Numbers.isBlank(cell) || FRACTION.matcher(cell).matches()
+                            ? Numbers.isBlank(cell) || isCoordinate(cell, written)
                             : written < 0
                                     || !foreign.matcher(cell.toLowerCase(Locale.ROOT))
                                             .matches(),
@@ -186,6 +189,12 @@ final class Hemispheres {
                     "has a hemisphere that is none of N, S, E and W, or is the other axis's; correct it, or give --ignore-column");
         }
         return "";
+    }
+
+    private static boolean isCoordinate(String cell, double beside) {
+        Matcher rounded = ROUNDED.matcher(cell);
+        return FRACTION.matcher(cell).matches()
+                || (rounded.matches() && Math.abs(Integer.parseInt(rounded.group(1)) - beside) < 1);
     }
 
     /** As in 37.5,S,122.5,W. Nobody puts a part of town there. */

@@ -70,7 +70,7 @@ final class Paging {
     private long pagesHere;
     private long documents;
 
-    /** The page's number as its links, or else the page before it, imply it. Negative if nothing does. */
+    /** The page's number as the page before it implies it. Negative if nothing does. */
     private long impliedNumber = -1;
 
     /** The numbers in this document's links. Negative if there is none. */
@@ -186,7 +186,12 @@ final class Paging {
     /** The last document's own word on the next page is weighed at the end. */
     private void notePlace(boolean last, boolean pastEnd) {
         boolean leadsOn = !pastEnd && (more != null || (next != null && (nextNumber == 0 || nextNumber != numberHere)));
-        long number = numberHere >= 0 ? numberHere : impliedNumber;
+        long number = numberHere >= 0
+                ? numberHere
+                : Math.max(linkedNext, linkedPrevious) >= 0 ? numberByLinks() : impliedNumber;
+        if (documents == 1 && numberHere <= 1 && isOwnPrevious()) {
+            previous = null;
+        }
         impliedNumber = number < 0 ? -1 : number + 1;
         if (number >= 0 && !(pastEnd && numberHere >= 0)) {
             runs.noteNumber(number);
@@ -240,10 +245,8 @@ final class Paging {
         Matcher linked = LINKED_PAGE.matcher(text);
         if (NEXT.matcher(plain).matches() && linked.find()) {
             linkedNext = countIn(linked.group(1));
-            impliedNumber = numberByLinks();
         } else if (PREVIOUS.matcher(plain).matches() && linked.find()) {
             linkedPrevious = countIn(linked.group(1));
-            impliedNumber = numberByLinks();
         }
         if ((MORE.matcher(plain).matches() && yes) || (LAST.matcher(plain).matches() && text.equals("false"))) {
             more = name + "=" + text;
@@ -272,8 +275,13 @@ final class Paging {
 
     /** A first page may be its own previous, and a last page its own next. */
     private long numberByLinks() {
-        boolean ownNext = linkedPrevious > 1 && linkedNext == linkedPrevious + 1;
+        boolean ownNext = linkedPrevious >= 0 && linkedNext == linkedPrevious + 1 && !isOwnPrevious();
         return linkedNext < 0 || ownNext ? linkedPrevious + 1 : linkedNext - 1;
+    }
+
+    /** The first and the last of two pages may have the same links. Only their word on going on tells them apart. */
+    private boolean isOwnPrevious() {
+        return (linkedPrevious == 0 || linkedPrevious == 1) && linkedNext == linkedPrevious + (ended ? 0 : 1);
     }
 
     /** Takes in a title or a comment, such as "Page 1 of 3". */

@@ -21,6 +21,15 @@ final class Remarks {
     private static final Pattern OVER_UNIT =
             Pattern.compile("(?i)(?<![/\\w])((?:water_?)?" + QUANTITY + ")(?: ?/ ?|-)");
 
+    /** What leads to the unit in "T/K" and "air_temperature_K". "T/C" is a thermocouple. */
+    private static final Pattern BEFORE_DEGREES =
+            Pattern.compile("(?<![/\\w])T ?/ ?(?=K\\b(?!/)|°[CF]\\b)|(?i:(?<![a-z])temp(?:erature)?_(?=[kcf]\\b))");
+
+    /** A difference of degrees Celsius is given in kelvins too, and places are named after the letter or the man. */
+    private static final Pattern NOT_IN_KELVIN = Pattern.compile(
+            "(?<=°[CF].{1,40})(?i:uncertainty|accuracy|precision|resolution|tolerance) (?:in |[(\\[])(?:K|[Kk]elvins?)\\b"
+                    + "|\\b(?:K|Kelvin) (?:Hall|Street|St|Road|Rd|Avenue|Way|Grove|Park|Building)\\b");
+
     /** What comes before an amount's unit or a time's minutes: "zero at 350 cm" says nothing of the values. */
     private static final Pattern AFTER_AMOUNT = Pattern.compile("(?:(?<![\\p{L}\\d.])\\d[\\d.,]*+\\h?|hh:|HH:|dd )$");
 
@@ -49,7 +58,9 @@ final class Remarks {
 
     void note(long line, String remark) {
         String spaced = OVER_UNIT.matcher(Units.asWords(remark)).replaceAll("$1: ");
-        String text = COPYRIGHT.matcher(spaced).replaceAll("copyright");
+        String named = BEFORE_DEGREES.matcher(spaced).replaceAll("temp: ");
+        String text =
+                COPYRIGHT.matcher(NOT_IN_KELVIN.matcher(named).replaceAll("-")).replaceAll("copyright");
         Matcher words = WORD.matcher(text);
         while (words.find()) {
             String word = words.group().replaceFirst("\\.$", "");

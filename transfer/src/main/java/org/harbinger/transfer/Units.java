@@ -65,6 +65,7 @@ public final class Units {
             + "|(?<=\\b(?:[cm]m|ft))(?=\\d{4}\\b)|\\bper (?=gauge|station|site|sensor)");
     private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|k|m");
     private static final Pattern PARTS_PER = Pattern.compile("(?i)\\bparts[ -]per[ -]([bm])illion\\b");
+    private static final Pattern PER_MOLE = Pattern.compile("(?<=mol)[ ·⋅]mol\\^?[-−]1\\b");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_()\\[\\]]++");
 
     /** Decimal, so that 341 cm is exactly 3.41 m. */
@@ -112,8 +113,9 @@ public final class Units {
     /** The text with each unit as one word: "mg m-3" and "deg F" are joined, and "ft-NAVD88" is split. */
     static String asWords(String text) {
         String plain = Normalizer.normalize(text.replace('º', '°'), Normalizer.Form.NFKC);
+        String fractions = PER_MOLE.matcher(plain).replaceAll("/mol");
         String joined = PER_CUBIC_METER_IN_PROSE
-                .matcher(PARTS_PER.matcher(plain).replaceAll("pp$1"))
+                .matcher(PARTS_PER.matcher(fractions).replaceAll("pp$1"))
                 .replaceAll("/m3");
         return BEFORE_DATUM
                 .matcher(AFTER_DEGREES.matcher(joined).replaceAll(""))

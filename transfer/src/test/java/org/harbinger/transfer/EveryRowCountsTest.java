@@ -63,6 +63,9 @@ class EveryRowCountsTest {
         id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,~ | a | 2 | words where numbers belong
         id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,08:00~Docks,1,~ | a | 3 | below a line of words
         id,lat,lon~a,1,2~Nr,Länge,Breite~b,.2,.1~                   | a   | 2 | below a line of words
+        id,lat,lon~a,1,2~Source,City council,Open licence~Version,2,2026~ | a | 2 | below a line of words
+        id,lat,lon,lat_ref,lon_ref~a,48.8,2.3,48.0,2.0~b,1.5,2.5,1.0,-1.0~ | a | 1 | has a hemisphere
+        id,lat,lon~a,48.851,2.351~z,48,81,~b,48.862,2.362,~c,48.873,2.373~d,48.884,2.384~e,48.895,2.395~ | a b c d e | 1 | more cells
         Exported,2026-12-01,08:00~id,lat,lon~a,1,2~                 | a   | 0 | Skipped 1 lines above
         id,lat,lon,name,,~a,1,2,A,,~b,1,3,B~c,1,4,C,,~              | a b c | 0 | 3 created
         id,name,lat,lon,~a,A,1,2,~b,1,3,~c,C,1,4,~d,D,1,5           | a c | 2 | fewer cells
@@ -218,6 +221,11 @@ class EveryRowCountsTest {
         0 | 'next':'?page=2','has_more':true ab; 'next':'?page=3','prev':'?page=2','has_more':false e
         0 | 'next':'?page=2','has_more':true ab; 'prev':'?page=2','next':'?page=3','has_more':false e
         5 | 'next':'?page=2' ab; 'next':'?page=3','prev':'?page=1' cd; 'next':'?page=3','prev':'?page=2','has_more':false e
+        4 | 'total':4,'next':'?page=2' ab; 'total':4,'next':'?page=2','prev':'?page=1','has_more':false cd
+        2 | 'next':'?page=1','prev':'?page=1','has_more':false ab
+        0 | 'next':'?page=2','prev':'?page=1','has_more':false cd
+        0 | 'next':'?page=2','prev':'?page=1' ab
+        0 | 'next':'?page=2','prev':'?page=1' ab; 'prev':'?page=2' e
         0 | 'total':5,'page':1 ab; 'total':5,'page':1 cd; 'total':5,'page':3 e
         0 | 'total':4,'next':'?page=2','prev':'?page=1' ab; 'total':4,'next':'?page=2','prev':'?page=1' cd
         """)
@@ -234,7 +242,6 @@ class EveryRowCountsTest {
     }
 
     @Test
-    @ExpectedToFail("the first page's link to itself is taken for a page that is missing")
     void aWholeListingWithNoTotalLoadsIfItsFirstPageIsItsOwnPrevious() throws IOException {
         oddPagesLoadIfTheyHoldEveryRecord(
                 5,
@@ -243,7 +250,6 @@ class EveryRowCountsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a page after page 1 may be a first page", withExceptions = AssertionError.class)
     void pagesZeroAndTwoOfThreeAreRefused() throws IOException {
         oddPagesLoadIfTheyHoldEveryRecord(
                 0, "'next':'?page=1','has_more':true ab; 'next':'?page=2','prev':'?page=1','has_more':false e");

@@ -418,6 +418,10 @@ class HistoryMeaningTest {
         °C    | Values in degrees C
         °F    | Temperatures in °F. Data (c) 2026 the city
         °C    | Station K, 12 K-type probes, 4k rows
+        °C    | Temperature (°C), uncertainty (K)
+        °C    | Temperature in °C in Kelvin Hall
+        °C    | T/C type K
+        ppb   | NO2 in nmol mol-1
         K     | Temp [K]
         ppbv  | NO2 in ppb
         %     | Readings in %
@@ -432,6 +436,12 @@ class HistoryMeaningTest {
     }
 
     @Test
+    void aFractionOfMolesMayHaveAnExponent() {
+        assertThatThrownBy(() -> desk().loadHistory(text("# NO2 in nmol mol-1~id,time,value~air,T,8")))
+                .hasMessageContaining("may be in ppb");
+    }
+
+    @Test
     void aHeaderMaySpellOutItsCubicMetre() throws IOException {
         assertLearns(desk(), "id,time,value (Micrograms/cubic meter (LC))~air,T,8", "air,T,8");
         assertThatThrownBy(() -> desk().loadHistory(text("id,time,value,parameter~air,T,8,CO in mg per m3")))
@@ -442,6 +452,9 @@ class HistoryMeaningTest {
     @CsvSource(delimiter = '|', textBlock = """
         °C | Temp [K]               | 1-273.15
         °C | Temperatures in kelvin | 1-273.15
+        °C | T/K                    | 1-273.15
+        °C | air_temperature_K      | 1-273.15
+        °C | Air and accuracy in K  | 1-273.15
         °C | Air, deg K             | 1-273.15
         °C | Temp (F)               | 0.5555556-17.77778
         K  | Temp [°C]              | 1+273.15
