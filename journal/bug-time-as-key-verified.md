@@ -13,4 +13,4 @@ A warning from 100 to 199 with no `Age` makes the value's age unknown, as `"stal
 
 **Checked.** A tester gave 20 old replies to the reference gateway and a real server with 1bc00374, twice, and 17 verified nothing. A key such as `20270106`, `X-Cached: HIT` and `X-Cache-Hits: 3` still verify. Of 11 sound replies, only one with the key `junction-1`, which looks like a date in June, no longer verifies.
 
-**Cost.** A device that adds its past samples under their times is aged by the oldest, as it is if they are in a list. One with a MAC address as a key no longer verifies.
+**Cost.** A device that adds its past samples under their times is aged by the oldest, as it is if they are in a list. What the tester found is [since fixed](bug-gateway-misreads-keys.md).

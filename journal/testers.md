@@ -21,7 +21,6 @@ None is a find: each was read from the code, or seen once.
 | | A restore beside another once ended with "this server is overloaded", and answers stayed incomplete. |
 | | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
 | | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
-| Clients | At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. A write whose reply is withheld on an open connection fails after 35 s, though it was saved. |
 
 ## Leads that were no bug
 
@@ -30,6 +29,8 @@ None is a find: each was read from the code, or seen once.
 | `kinds put` resets what it does not name. | Both releases document that, and `kinds change` keeps the rest. |
 | `Survey` keeps its witnesses after a later `Doubt`. | By reading: they are named only once a recovery is ruled out, and none can then write off a server that answers. |
 | An unusable CoAP report leaves a sensor surer than silence does. | By reading: the arm ends, and the sensor has its plain forecast until it is tried again. |
+| At 500 searches a second, a pause drives the JavaScript client to its limit of 1,024 requests. | By reading: each search stays for `wait_ms` and `patienceMs` before it can know of the pause. The limit is documented, and the excess is refused and not answered wrongly. |
+| A write whose reply is withheld on an open connection fails after 35 s, though it was saved. | By reading: it fails with `UNAVAILABLE`, which is documented to leave that open. To send it elsewhere meanwhile could undo a later write. |
 
 ## A test that fails on a crowded machine
 
