@@ -257,7 +257,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         return response.isSuccess()
                         && response.getPayloadSize() <= Payloads.MAX_BYTES
                         && isWholeText(response.getOptions())
-                ? Optional.of(new Answer(response.getPayload(), ageMillis))
+                ? Optional.of(new Answer(response.getPayload(), ageMillis, OptionalLong.empty()))
                 : Optional.empty();
     }
 

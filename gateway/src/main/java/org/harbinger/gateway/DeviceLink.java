@@ -8,8 +8,8 @@ import java.util.OptionalLong;
 
 /** One way of asking a device. */
 interface DeviceLink {
-    /** A successful answer, and its age if it came from a cache. */
-    record Answer(byte[] body, OptionalLong cachedMillis) {}
+    /** A successful answer, its age if it came from a cache, and when the device says that it made it. */
+    record Answer(byte[] body, OptionalLong cachedMillis, OptionalLong dateMillis) {}
 
     /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
     Optional<Answer> ask(URI device, Duration patience) throws IOException;

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
@@ -29,6 +30,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final Duration patience;
     private final SampleClock clock;
     private final Addresses addresses;
+    private final Map<String, DeviceClock> deviceClocks = new ConcurrentHashMap<>();
     private final HttpLink http;
     private final CoapLink coap;
     private volatile @Nullable Listener listener;
@@ -70,7 +72,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         URI device = Objects.requireNonNull(devices.get(sensor));
-        start(sensor, done, sentMillis -> replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis));
+        start(
+                sensor,
+                done,
+                sentMillis ->
+                        replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis, clockOf(sensor)));
     }
 
     @Override
@@ -82,7 +88,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         }
         start(sensor, done, sentMillis -> {
             CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
-            return replyIn(armed.answer(), sentMillis).with(armed.hold());
+            return replyIn(armed.answer(), sentMillis, clockOf(sensor)).with(armed.hold());
         });
     }
 
@@ -102,15 +108,24 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     private void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept) {
-        Objects.requireNonNull(listener).heard(sensor, seq, replyIn(report, clock.wallMillis()), accept);
+        // A report may be a late repeat, so its time says nothing of the device's clock.
+        Objects.requireNonNull(listener)
+                .heard(sensor, seq, replyIn(report, clock.wallMillis(), new DeviceClock()), accept);
     }
 
     private static boolean isCoap(URI device) {
         return device.getScheme().equals("coap");
     }
 
-    private Reply replyIn(Optional<Answer> answer, long sentMillis) {
-        return answer.map(given -> Payloads.read(given.body(), given.cachedMillis(), sentMillis, clock.wallMillis()))
+    private DeviceClock clockOf(String sensor) {
+        return deviceClocks.computeIfAbsent(sensor, _ -> new DeviceClock());
+    }
+
+    private Reply replyIn(Optional<Answer> answer, long sentMillis, DeviceClock deviceClock) {
+        long receivedMillis = clock.wallMillis();
+        answer.ifPresent(given -> given.dateMillis().ifPresent(date -> deviceClock.noteDate(date, receivedMillis)));
+        return answer.map(given ->
+                        Payloads.read(given.body(), given.cachedMillis(), sentMillis, receivedMillis, deviceClock))
                 .orElse(Reply.NONE);
     }
 

@@ -130,7 +130,10 @@ final class HttpLink implements DeviceLink {
                     && isText(response);
             answer.complete(
                     good
-                            ? Optional.of(new Answer(ByteBufUtil.getBytes(response.content()), cachedMillis))
+                            ? Optional.of(new Answer(
+                                    ByteBufUtil.getBytes(response.content()),
+                                    cachedMillis,
+                                    HeaderAge.dateOf(response.headers())))
                             : Optional.empty());
         }
 

@@ -29,7 +29,7 @@ final class Payloads {
     private Payloads() {}
 
     /** The times are the gateway's wall clock. {@code cachedMillis} is an age that came with the body. */
-    static Reply read(byte[] body, OptionalLong cachedMillis, long sentMillis, long receivedMillis) {
+    static Reply read(byte[] body, OptionalLong cachedMillis, long sentMillis, long receivedMillis, DeviceClock clock) {
         JsonNode root;
         try {
             root = JSON.readTree(body);
@@ -54,7 +54,7 @@ final class Payloads {
                 : OptionalLong.empty();
         Reply reply = health.old()
                 ? Reply.stale(value)
-                : dated(value, remarks.takenMillis(), ageMillis, sentMillis, receivedMillis);
+                : dated(value, remarks.takenMillis(), ageMillis, sentMillis, receivedMillis, clock);
         if (health.outOfService()) {
             long saidAgoMillis = reply.result() == Result.RESULT_READING
                     ? 0
@@ -65,15 +65,20 @@ final class Payloads {
     }
 
     private static Reply dated(
-            double value, OptionalLong taken, OptionalLong ageMillis, long sentMillis, long receivedMillis) {
+            double value,
+            OptionalLong taken,
+            OptionalLong ageMillis,
+            long sentMillis,
+            long receivedMillis,
+            DeviceClock clock) {
         if (taken.isEmpty()) {
             return ageMillis.isPresent() ? Reply.aged(value, ageMillis.getAsLong()) : Reply.fresh(value);
         }
         long takenMillis = taken.getAsLong();
+        boolean onRequest = clock.showsRequest(takenMillis, sentMillis, receivedMillis) && ageMillis.isEmpty();
         if (takenMillis <= Remarks.UNREADABLE || takenMillis > receivedMillis + SKEW_MILLIS) {
             return Reply.stale(value);
         }
-        boolean onRequest = ageMillis.isEmpty() && sentMillis <= takenMillis && takenMillis <= receivedMillis;
         return onRequest
                 ? Reply.fresh(value)
                 : Reply.aged(value, Math.max(ageMillis.orElse(0), sentMillis - takenMillis));

@@ -15,7 +15,8 @@ class AgedReplyTest {
     void aSlowRadioDoesNotMakeAnAgedValueFresh() {
         byte[] body = "{\"value\": 7, \"age\": 3}".getBytes(StandardCharsets.UTF_8);
 
-        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 3_200).result())
+        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 3_200, new DeviceClock())
+                        .result())
                 .isEqualTo(Result.RESULT_STALE_READING);
     }
 }

@@ -73,7 +73,7 @@ class BinaryReplyTest {
             URI url = URI.create("http://127.0.0.1:" + device.getAddress().getPort());
             return new HttpLink(loops, STILL, new Addresses())
                     .ask(url, Duration.ofSeconds(30))
-                    .map(answer -> Payloads.read(answer.body(), answer.cachedMillis(), 0, 0))
+                    .map(answer -> Payloads.read(answer.body(), answer.cachedMillis(), 0, 0, new DeviceClock()))
                     .orElse(Reply.NONE);
         } finally {
             device.stop(0);

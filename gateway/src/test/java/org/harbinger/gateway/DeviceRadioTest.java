@@ -167,6 +167,16 @@ class DeviceRadioTest {
     }
 
     @Test
+    void aTimeThatLooksLikeNowVerifiesNothingIfTheDevicesDateIsAhead() throws Exception {
+        String answer = "HTTP/1.1 200 OK\r\nDate: Fri, 15 Jan 2027 %s GMT\r\n\r\n{\"value\": 7%s}";
+        String time = ", \"time\": 1800000000400";
+
+        assertThat(readHttpBytes(answer.formatted("08:00:20", time), false)).isEqualTo(Reply.aged(7, 0));
+        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.fresh(7));
+        assertThat(readHttpBytes(answer.formatted("08:00:20", ""), false)).isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
     void anHttpAnswerThatACacheOwnsUpToVerifiesNothing() throws Exception {
         for (String header : List.of(
                 "Warning: 110 - \"Response is Stale\"",

@@ -31,7 +31,8 @@ class IgnoredRemarksTest {
     void aValueThatItsDeviceCallsOldOrFaultyIsNotFresh(String member) {
         byte[] body = ("{\"value\": 0, " + member + "}").getBytes(StandardCharsets.UTF_8);
 
-        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200).result())
+        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200, new DeviceClock())
+                        .result())
                 .isNotEqualTo(Result.RESULT_READING);
     }
 }

@@ -281,11 +281,13 @@ class MoreRemarksTest {
     @Test
     void aTimeThatIsAKeyAgesTheValue() {
         byte[] body = "{\"value\": 7, \"log\": {\"1799999400\": 7}}".getBytes(StandardCharsets.UTF_8);
-        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200)).isEqualTo(Reply.aged(7, 600_000));
+        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200, new DeviceClock()))
+                .isEqualTo(Reply.aged(7, 600_000));
     }
 
     private static Result read(String member) {
         byte[] body = ("{\"value\": 0, " + member + "}").getBytes(StandardCharsets.UTF_8);
-        return Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200).result();
+        return Payloads.read(body, OptionalLong.empty(), SENT, SENT + 200, new DeviceClock())
+                .result();
     }
 }

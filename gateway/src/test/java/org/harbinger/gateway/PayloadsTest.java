@@ -30,7 +30,7 @@ class PayloadsTest {
     @Test
     void anOldValueIsNeverFreshHoweverQuicklyItComes() {
         assertThat(read("{\"value\": 7, \"time\": 1797926400}")).isEqualTo(Reply.aged(7, 24 * 86_400_000L));
-        assertThat(Payloads.read(new byte[] {'7'}, OptionalLong.of(0), SENT, SENT))
+        assertThat(Payloads.read(new byte[] {'7'}, OptionalLong.of(0), SENT, SENT, new DeviceClock()))
                 .isEqualTo(Reply.aged(7, 0));
     }
 
@@ -166,11 +166,13 @@ class PayloadsTest {
 
     @Property(seed = "1")
     void noBytesMakeItThrow(@ForAll byte[] body) {
-        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT).value())
+        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT, new DeviceClock())
+                        .value())
                 .isFinite();
     }
 
     private static Reply read(String body) {
-        return Payloads.read(body.getBytes(StandardCharsets.UTF_8), OptionalLong.empty(), SENT, SENT + 200);
+        return Payloads.read(
+                body.getBytes(StandardCharsets.UTF_8), OptionalLong.empty(), SENT, SENT + 200, new DeviceClock());
     }
 }
