@@ -4,7 +4,7 @@
 
 **Cause.** A group with no replica left is replaced by an empty one, and no new group is put on a draining server.
 
-**Fix.** A recovery calls off the drains if every server that answers has one.
+**Fix.** A recovery calls off the drains if every server that answers has one. That was [widened later](bug-recovery-keeps-one-copy.md).
 
 **Test.** `RecoveryStateTest.shouldGoOnFromASurvivorThatWasBeingDrained`, which fails without the fix. Both seeds now pass.
 

@@ -1,10 +1,19 @@
-# A restore fails beside one cut link (open)
+# A restore failed beside one cut link
 
 **How it showed.** A tester found it on three real servers, in an attempt to break [restore-waits-for-dead-server](bug-restore-waits-for-dead-server.md). With `dead_after_s=600`, only the link between the map's leader and one other server was cut.
 A restore through the map's leader failed after 36 s, in 2 runs of 2, and answers stayed incomplete. None was wrong, and nothing was lost.
 
-**Cause** (read from the code). The other server goes on leading its shards until it counts as dead, since the third hears it. A restore must reach every shard's leader, and no server passes a command on for another.
+**Cause.** The other server goes on leading its shards, since the third hears it. Every command had to reach its group's leader directly, so by reading any write that needed those shards failed in the same way. Reads already went to any replica.
 
-**What was tried.** Nothing: it was found too late to change how commands reach a leader. Run the restore again once the link is mended, or `restore --abandon`.
+**Fix.** A server notes another that leaves a call unanswered, until that one answers an empty request. A command names those servers and goes to another replica, which passes it on once if its leader is among them.
+Commands could always be repeated or late, so one more hop adds nothing that they must allow for.
 
-**Test.** `RestoreTest.shouldBeginOnAServerThatIsCutOffFromOneShardsLeader`, expected to fail.
+Passing on only a restore's own commands was the other choice. Its sensors are written as any others are, so that would have mended its first steps alone.
+
+**What failed first.** Nothing.
+
+**Test.** `RestoreTest.shouldBeginOnAServerThatIsCutOffFromOneShardsLeader` and `shouldFinishOnAServerThatIsCutOffFromTheLeaderOfManyShards` fail without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** A field in `LeaderRequest`. While a server is silent, each that has commands for its groups sends it empty requests, one at a time.

@@ -1,0 +1,17 @@
+# A recovery left everything on one disk, beside an idle server
+
+**How it showed.** It was a tester's lead, from reading the code, and the simulation showed it. Of five servers one had been drained, and three others were lost. After the recovery and a restore, groups still lacked a second copy a minute later, though two servers ran.
+
+**Cause.** No group gets a copy on a draining server. A recovery called off the drains only if [every server that was left had one](bug-draining-survivor.md).
+
+**Fix.** It calls them off unless two servers are left that have room and no drain. Two is what [a split asks for](bug-split-onto-one-server.md), since one lost disk then loses nothing.
+
+The lead also named servers that are full. Those cannot take a copy, and a recovery must go on with what is left, so that stays. By reading, `status` then says that there is too little room.
+
+**What failed first.** Nothing.
+
+**Test.** `RecoveryStateTest.shouldKeepNothingOnOneDiskBesideAServerThatWasBeingDrained` fails without the fix. With it, the survivor is lost too, and no sensor is.
+
+**Checked.** Not yet.
+
+**Cost.** The operator must drain that server again.
