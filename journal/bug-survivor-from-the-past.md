@@ -1,4 +1,4 @@
-# Lost servers return, and there is nobody to wait for (one case fixed, two open)
+# Lost servers return, and there is nobody to wait for (two cases open)
 
 **How it showed.** Found by reading the code, while [the wait](waiting-after-a-power-cut.md) was designed, and shown in the simulation. Servers that a recovery wrote off start on their folders while all that went on are silent.
 They serve as the old cluster, and what they acknowledge is set aside later, if:
@@ -6,7 +6,8 @@ They serve as the old cluster, and what they acknowledge is set aside later, if:
 | Case | State | Test |
 |---|---|---|
 | 1. The survivor starts on a copy of its data folder from before the recovery | Fixed | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery` |
-| 2. Its credentials folder is from before too, as in a snapshot of its machine, or could not be written | Open | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery`, expected to fail |
+| 1a. The same, and its credentials folder is read-only | Fixed | `WipedSurvivorTest.shouldNotGoOnFromASurvivorUntilItCanNoteThatOutsideItsDataFolder` |
+| 2. Its credentials folder is from before too, as in a snapshot of its machine | Open | `WipedSurvivorTest.shouldAcknowledgeNothingBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery`, expected to fail |
 | 3. The recovery went on from the folder of a server that they had removed | Open | `ReturningLostServerTest.shouldWaitForASurvivorThatHadBeenRemoved`, expected to fail |
 
 **Cause.** Every data folder and every message is as after a power cut.
@@ -23,6 +24,16 @@ After the operator's word the mark came down, and neither that cluster nor a new
 
 **Cost.** A file beside the credentials after a recovery, and a field in the servers' reply about the map. A server that cannot write it logs a warning.
 
+## A read-only credentials folder
+
+This was counted under case 2, as having no fix. A second reading of the code showed that it has one: the recovery can know of it beforehand. It also mattered most, since the systemd unit of 0.1.0 makes that folder read-only.
+
+**Fix.** Before the map is forced, each server with a copy of it writes and deletes a trial file there. If one cannot, `servers recover` refuses, names it and changes nothing. Its test fails without the fix, by losing an acknowledged write.
+
+**Checked.** Not yet.
+
+**Cost.** In a disaster, such an operator must first make the folder writable, or start the server on a writable copy. A folder that stops taking writes between the trial and the mark, a minute or so, still only logs the warning and is tried every 5 s.
+
 ## Why the other two have no fix
 
 Each is a pair of histories in which the servers that start have the same files, and hear the same messages. So they must do the same in both.
@@ -31,6 +42,9 @@ Each is a pair of histories in which the servers that start have the same files,
 |---|---|---|---|---|
 | 2 | All three lose power, and start. | All three lose power. One is copied, recovers, takes on new servers, and is put back. The new ones are off, and the three start. | Loses writes in the second | No cluster ever goes on by itself after a power cut. |
 | 3 | A server dies and is removed. The rest lose power, and start. | The same, but meanwhile the dead one's folder is recovered from, and it is off again. | Loses writes in the second | No cluster that has ever lost a server of the map goes on by itself. |
+
+Waiting in both would be safe, but it breaks another promise: that a cluster whose servers all lose power and return goes on by itself, as the manual of 0.1.0 says and `PowerCutTest` requires.
+For case 3 it would do so in every cluster that has ever replaced a server of the map. And a word that is asked for after every power cut would be put in a boot script, which brings the loss back.
 
 Nothing else gives evidence that can be relied on:
 

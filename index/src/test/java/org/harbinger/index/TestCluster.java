@@ -2,12 +2,15 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,6 +64,8 @@ public final class TestCluster {
 
     /** What each server keeps beside its credentials. */
     final Map<String, RecoveryMark.Recovered> marks = new HashMap<>();
+
+    final Set<String> readOnlyCredentials = new HashSet<>();
 
     private final Map<String, Machine> gateways = new HashMap<>();
     private final Map<String, Machine> machines = new TreeMap<>();
@@ -143,8 +148,16 @@ public final class TestCluster {
             }
 
             @Override
-            public void write(Recovered last) {
+            public void write(Recovered last) throws IOException {
+                tryWriting();
                 marks.put(name, last);
+            }
+
+            @Override
+            public void tryWriting() throws IOException {
+                if (readOnlyCredentials.contains(name)) {
+                    throw new IOException("Read-only file system");
+                }
             }
         };
     }

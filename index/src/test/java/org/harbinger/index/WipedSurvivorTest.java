@@ -55,6 +55,22 @@ class WipedSurvivorTest {
     }
 
     @Test
+    void shouldNotGoOnFromASurvivorUntilItCanNoteThatOutsideItsDataFolder() {
+        cluster.readOnlyCredentials.add("s2");
+        SimDisk.Image before = loseTwo();
+        Throwable refusal = cluster.await(cluster.admin().forceRecovery(LOST).handle((_, failure) -> failure));
+        if (refusal != null) {
+            cluster.readOnlyCredentials.clear();
+            cluster.await(cluster.admin().forceRecovery(LOST));
+        }
+        goOnAndStop();
+        cluster.machine("s2").disk().restore(before);
+
+        assertKept(writeOnTheFirstThree());
+        assertThat(refusal).hasMessageContainingAll("credentials folder", "s2", "Read-only");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "those three machines are just what a power cut of the whole cluster leaves",
             withExceptions = AssertionError.class)
@@ -97,16 +113,24 @@ class WipedSurvivorTest {
 
     /** Gives the survivor's disk as it was when the others were lost. */
     private SimDisk.Image recoverAndStop() {
+        SimDisk.Image before = loseTwo();
+        cluster.await(cluster.admin().forceRecovery(LOST));
+        goOnAndStop();
+        return before;
+    }
+
+    private SimDisk.Image loseTwo() {
         cluster.register(20);
         cluster.settle();
         cluster.runSeconds(15);
         LOST.forEach(server -> cluster.machine(server).losePower());
-        SimDisk.Image before = cluster.machine("s2").disk().copy();
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        return cluster.machine("s2").disk().copy();
+    }
+
+    private void goOnAndStop() {
         SUCCESSORS.forEach(cluster::start);
         cluster.runSeconds(40);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
-        return before;
     }
 
     private boolean writeOnTheFirstThree() {

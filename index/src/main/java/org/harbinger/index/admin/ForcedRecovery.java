@@ -148,10 +148,30 @@ final class ForcedRecovery {
     }
 
     private CompletableFuture<List<String>> force(Findings first, long startNanos) {
-        return outlastRestart(first, startNanos)
+        return requireMarks(first)
+                .thenCompose(_ -> outlastRestart(first, startNanos))
                 .thenCompose(this::begin)
                 .thenCompose(found -> recoverStuck(found, MOST_ROUNDS))
                 .thenCompose(_ -> refitting.finish(epoch));
+    }
+
+    /** Without its mark, a survivor that is later put back on a copy of its data folder would vouch for the lost servers. */
+    private CompletableFuture<?> requireMarks(Findings found) {
+        List<String> holders = found.stuck().stream()
+                .filter(ForcedRecovery::isMap)
+                .flatMap(group -> found.last().holders(group).stream())
+                .toList();
+        Patience patience = patience();
+        return Futures.each(
+                holders,
+                server -> patience.retry(() -> watch.obstacleToMark(server)).thenAccept(obstacle -> {
+                    if (!obstacle.isEmpty()) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "make the credentials folder of " + server + " writable first, since it must note the"
+                                        + " recovery there (" + obstacle + ")");
+                    }
+                }));
     }
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */

@@ -3,7 +3,9 @@ package org.harbinger.index.map;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.harbinger.cluster.Cluster;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A server without a sound replica of the map keeps one long poll open at the map's leader, which answers with the
  * entries that changed as soon as there are any. So a quiet cluster costs each server one small call every two seconds
  * whatever its size. Any server answers a poll from its own copy and names the leader, so one that is new, or has been
- * away while the map moved, finds its way from any server that it knows.
+ * away while the map moved, finds its way from any server that it knows. A poll may be stuck at a former
+ * leader that hangs, so a leader with a change calls in the servers that have not polled it lately.
  */
 public final class MapWatch {
     private static final long HOLD_NANOS = 2_000_000_000;
@@ -52,6 +55,12 @@ public final class MapWatch {
     /** Polls that wait for a change; owned by the loop. */
     private final List<CompletableFuture<Void>> held = new ArrayList<>();
 
+    /** When each server last polled this one as the leader, or was called in; owned by the loop. */
+    private final Map<String, Long> servedNanos = new HashMap<>();
+
+    /** Only the last poll is followed by another; owned by the loop. */
+    private long polls;
+
     private volatile @Nullable String reportedLeader;
     private volatile long heardLeaderNanos;
 
@@ -67,12 +76,21 @@ public final class MapWatch {
         this.self = self;
         this.loop = map.loop();
         this.random = host.newRandom();
-        rpc.register(Service.WATCH_MAP.number(), (from, request) -> answer(Futures.parse(Watch.parser(), request)));
+        rpc.register(
+                Service.WATCH_MAP.number(), (from, request) -> answer(from, Futures.parse(Watch.parser(), request)));
+        rpc.register(Service.MAP_CHANGED.number(), (from, _) -> {
+            loop.execute(() -> turnTo(from));
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
         rpc.register(Service.EXCUSE_ABSENCE.number(), (_, _) -> {
             absence.excuse();
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
-        map.listen(delta -> releaseHeld());
+        rpc.register(Service.TRY_MARK.number(), (_, _) -> markedEpoch.obstacle().thenApply(ByteString::copyFromUtf8));
+        map.listen(_ -> {
+            releaseHeld();
+            callInOthers();
+        });
     }
 
     public void start() {
@@ -120,6 +138,12 @@ public final class MapWatch {
         return Futures.discard(rpc.call(server, Service.EXCUSE_ABSENCE.number(), ByteString.EMPTY, TIMEOUT));
     }
 
+    /** What would keep {@code server} from writing its {@link RecoveryMark}, or an empty text. */
+    public CompletableFuture<String> obstacleToMark(String server) {
+        return rpc.call(server, Service.TRY_MARK.number(), ByteString.EMPTY, TIMEOUT)
+                .thenApply(ByteString::toStringUtf8);
+    }
+
     /** The server that is believed to lead the map. Any thread may ask. */
     public @Nullable String leader() {
         String local = localLeader();
@@ -141,21 +165,57 @@ public final class MapWatch {
         return replica != null && replica.isSound() ? replica.leader() : null;
     }
 
+    private void callInOthers() {
+        if (!self.name().equals(localLeader())) {
+            servedNanos.clear();
+            return;
+        }
+        long nowNanos = clock.monotonicNanos();
+        servedNanos.values().removeIf(nanos -> nowNanos - nanos > TIMEOUT.toNanos());
+        for (Server server : map.topology().servers()) {
+            if (!server.down()
+                    && !server.name().equals(self.name())
+                    && servedNanos.putIfAbsent(server.name(), nowNanos) == null) {
+                rpc.send(server.name(), Service.MAP_CHANGED.number(), ByteString.EMPTY);
+            }
+        }
+    }
+
+    private void turnTo(String leader) {
+        if (polls > 0 && localLeader() == null) {
+            reportedLeader = leader;
+            poll();
+        }
+    }
+
+    private void pollAfter(long nanos) {
+        long last = polls;
+        loop.schedule(nanos, () -> {
+            if (polls == last) {
+                poll();
+            }
+        });
+    }
+
     private void poll() {
+        long number = ++polls;
         String leader = reportedLeader;
         if (localLeader() != null) {
             reportedLeader = null;
-            loop.schedule(IDLE_GAP_NANOS, this::poll);
+            pollAfter(IDLE_GAP_NANOS);
             return;
         }
         String server = leader == null ? anyServer() : leader;
         ask(server, leader != null)
                 .whenCompleteAsync(
                         (reply, failure) -> {
+                            if (number != polls) {
+                                return;
+                            }
                             boolean named =
                                     failure == null && !reply.getLeader().isEmpty();
                             reportedLeader = named && !reply.getLeader().equals(self.name()) ? reply.getLeader() : null;
-                            loop.schedule(server.equals(reportedLeader) ? gapNanos() : SEARCH_GAP_NANOS, this::poll);
+                            pollAfter(server.equals(reportedLeader) ? gapNanos() : SEARCH_GAP_NANOS);
                         },
                         loop);
     }
@@ -189,12 +249,16 @@ public final class MapWatch {
                 });
     }
 
-    private CompletableFuture<ByteString> answer(Watch watch) {
+    private CompletableFuture<ByteString> answer(String from, Watch watch) {
         CompletableFuture<Void> due = new CompletableFuture<>();
         loop.execute(() -> {
-            if (watch.getWait()
-                    && map.topology().version() <= watch.getVersion()
-                    && self.name().equals(leader())) {
+            boolean asLeader = watch.getWait() && self.name().equals(leader());
+            if (asLeader) {
+                servedNanos.put(from, clock.monotonicNanos());
+            } else if (watch.getWait()) {
+                servedNanos.remove(from);
+            }
+            if (asLeader && map.topology().version() <= watch.getVersion()) {
                 if (held.isEmpty()) {
                     loop.schedule(HOLD_NANOS, this::releaseHeld);
                 }

@@ -47,6 +47,20 @@ final class MarkedEpoch {
         return last.clusterId() == clusterId ? last.epoch() : 0;
     }
 
+    /** Gives what would keep the mark from being written, or an empty text. */
+    CompletableFuture<String> obstacle() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        mark.tryWriting();
+                        return "";
+                    } catch (IOException failure) {
+                        return failure.toString();
+                    }
+                },
+                host.background());
+    }
+
     private void follow() {
         Topology seen = map.topology();
         long epoch = in(seen.clusterId());

@@ -4,7 +4,7 @@ import java.io.IOException;
 
 /**
  * A place outside the data folder for the last forced recovery that a server has been part of. It alone shows that the folder
- * has been put back from a copy made before that. Both methods may block.
+ * has been put back from a copy made before that. Its methods may block.
  */
 public interface RecoveryMark {
     /** For a server that has no such place. */
@@ -16,6 +16,9 @@ public interface RecoveryMark {
 
         @Override
         public void write(Recovered last) {}
+
+        @Override
+        public void tryWriting() {}
     };
 
     record Recovered(long clusterId, long epoch) {
@@ -27,4 +30,7 @@ public interface RecoveryMark {
 
     /** Returns once it is durable. */
     void write(Recovered last) throws IOException;
+
+    /** Fails as {@link #write} would, and changes nothing. */
+    void tryWriting() throws IOException;
 }
