@@ -1,17 +1,21 @@
-# A null in a backup's first line left answers incomplete
+# A fault inside a backup stopped its restore half-way
 
-**How it showed.** A review of backup and restore tried a file that was edited by hand. With `"origin": null`, or a null among its kinds, `restore` ends in a stack trace.
-Every answer then has `complete: false`, until `restore --abandon`. `backup` writes no such file.
+**How it showed.** A review of backup and restore tried files that were edited by hand. With a null for the origin or among the kinds, `restore` ended in a stack trace, and every answer had `complete: false` until `restore --abandon`.
+A tester then did the same on a real server with a null inside a kind model or a key. `backup` writes no such file.
 
-**Cause.** `BackupFile.read` checks that each part of the catalog is there, but not what is in it, nor the origin. So the file passes the first reading, whose failure would take back the mark of a restore, and fails later.
+**Cause.** The first reading checked only that the file was whole JSON of the right shape. Everything else was checked by the server as it was loaded, after the entries before it had been saved.
 
-**Fix.** `BackupFile.read` refuses a null in any list of the catalog, and takes a null origin for none.
+**Fix.** The first reading, `BackupSurvey`, puts every setting, kind, kind model, gateway, key and sensor through the server's own checks. It also refuses a name that is given twice, and a sensor or model of an unknown kind.
+The command says in one line what is wrong, and takes back the mark of its restore.
 
-**What failed first.** Nothing.
+A gateway's address need not be one that can be dialled, since 0.1.0 stored such. Two different lines for one sensor are refused only within a batch of 10,000; further apart, the one that is loaded first counts, as before.
 
-**Test.** `aNullOriginIsTakenOrRefusedCleanly` and `aNullKindIsTakenOrRefusedCleanly`, in `RestoreMishapsTest`. Without the fix each meets a `NullPointerException`, and then an incomplete answer.
+**What failed first.** The first fix refused only a null that was itself a member of a list. A tester restored 11 backups with one null each, and three of them still ended in a stack trace.
 
-**Checked.** A tester restored 11 backups, each with one null, on a real server. Three were taken and five refused cleanly, and answers stayed complete. A null inside an entry, for a kind's model or a key's name or hash, still ends in a stack trace, and leaves answers incomplete.
-What it found is open, and no fix has been tried. `RestoreMishapsTest.aNullKindModelIsTakenOrRefusedCleanly` is expected to fail.
+**Test.** `RestoreMishapsTest.aNullKindModelIsTakenOrRefusedCleanly` fails without the fix. `EditedBackupTest` has 22 edits. It was run without the fix with each edit going through a whole restore, and failed; to save time only two now do.
 
-**Cost.** None.
+Two older tests used a file with a fault to stop a restore part-way. `BackupFilesTest.aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway` now has a proxy refuse the same step. `BackupTest` now requires that the damaged model changes nothing.
+
+**Checked.** Not yet.
+
+**Cost.** The first reading parses each sensor twice, and decodes its model. That was not timed.

@@ -5,7 +5,7 @@
 **Cause.** The map had one flag for a restore, and whoever finished cleared it. Reading the code showed two twins: a damaged file could clear it under a restore that had begun meanwhile, and any restore finished an interrupted one of another backup.
 
 **Fix.** The map lists the backups whose restores have begun, each by its length and checksum. An end, or a damaged file, takes only its own off the list, and answers are incomplete until that is empty or `restore --abandon` is run.
-A program that names no backup, as for 0.1.0, works as before. So does a file with a row that is refused: it can never finish, so any other backup's restore ends it. The first form of the fix lacked that, and `BackupTest` failed.
+A program that names no backup, as for 0.1.0, works as before. A file with a row that was refused did so too, [until such files were refused at the start](bug-refused-row-ends-restore.md).
 
 **Test.** `BackupFilesTest.oneBackupsRestoreDoesNotEndAnothers` fails if an end clears the whole list.
 

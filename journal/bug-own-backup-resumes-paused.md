@@ -1,18 +1,16 @@
 # A restore resumed a gateway that the operator had paused
 
-**How it showed.** Reading the code, and then on a real server. A gateway was paused after a backup. Restoring that into the same cluster with `--old-cluster-stopped`, as a script may always do, resumed it without a word. It was never released.
+**How it showed.** Reading the code, and then on a real server. A gateway was paused after a backup. `restore --old-cluster-stopped`, as a script may always run it, resumed it without a word. It was never released.
 
-**Cause.** The option resumed every gateway that ran in the backup, whoever had paused it.
+**Cause.** The option resumed every gateway that ran in the backup. Nothing recorded who had paused one.
 
-**Fix.** The option does nothing for a cluster's own backup, as the manual has it. Gateways that the cluster lacks are added as they were, and the paused ones are named.
+**Fix.** The map lists the gateways that are paused only because of a restore, and the option resumes just those, in one conditional write (`GatewayWrite`). It names the rest.
+A gateway leaves the list when the operator resumes it, or says to pause it. A change of its address or rate leaves it there. For a cluster's own backup the option does nothing.
 
-**What failed first.** The first attempt passed.
+**What failed first.** The first fix only made the option do nothing for a cluster's own backup. That held when a tester restored one four times on a real server, but left other clusters' backups, and every backup in a cluster that 0.1.0 created.
 
-**Test.** `RestoreAccessTest.aClustersOwnBackupResumesNoGatewayThatTheOperatorPaused` fails without the fix.
+**Test.** `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` and `aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot` fail without the list. `RestoreAccessTest` has the cluster's own backup.
 
-**Checked.** A tester restored a real server's own backup four times, three with the option, and one of those after a kill. The paused gateway stayed paused and was named each time, and two removed gateways came back as they had been. In a new cluster with the same credentials, the gateway was added paused, and the option resumed it.
+**Checked.** Not yet.
 
-**Cost.** None.
-
-**What is left.** For another cluster's backup the option still resumes all that ran in it, since the command cannot tell who paused them. Every backup counts as another's in a cluster that 0.1.0 created.
-No fix was tried. `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` is expected to fail.
+**Cost.** A field in the map, and `POST /v1/restores/current/gateways`. A gateway that an earlier, unreleased build paused is not on the list, so the operator must resume it.

@@ -1,13 +1,13 @@
 package org.harbinger.cli;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -19,7 +19,6 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.RestoreBasis;
-import org.harbinger.wire.Url;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -28,20 +27,21 @@ import tools.jackson.databind.JsonNode;
  */
 final class CatalogRestore {
     private static final int MOST_NAMED = 10;
+    private static final String PAUSED = "No sensor is read behind these gateways, which are paused";
 
     private final Operator operator;
     private final BackupFile.Head head;
     private final Catalog saved;
-    private final Catalog present;
     private final RestoreBasis basis;
     private final boolean keepsChoices;
-    private final List<String> notes = new ArrayList<>();
+    private final Set<String> notes = new LinkedHashSet<>();
+    private final List<String> restoredKeys = new ArrayList<>();
+    private final List<String> restoredKinds = new ArrayList<>();
 
     CatalogRestore(Operator operator, BackupFile.Head head, RestoreBasis basis) {
         this.operator = operator;
         this.head = head;
         this.saved = head.catalog();
-        this.present = BackupCommand.catalogOf(operator);
         this.basis = basis;
         // A cluster that 0.1.0 created has no id, and neither have its backups. One in use keeps its choices against
         // those.
@@ -55,20 +55,21 @@ final class CatalogRestore {
     }
 
     /**
-     * Gives lines for the operator.
+     * Gives lines for the operator. After a failure it can be run again.
      *
      * @param used the gateways that the backup's sensors are behind
      */
     List<String> run(Set<String> used, boolean oldClusterStopped) {
-        restoreSettings();
-        restoreKeys();
-        restoreKinds();
-        restoreGateways(oldClusterStopped);
+        Catalog present = BackupCommand.catalogOf(operator);
+        restoreSettings(present);
+        restoreKeys(present);
+        restoreKinds(present);
+        restoreGateways(present, oldClusterStopped);
         addPlaceholders(used);
-        return notes;
+        return List.copyOf(notes);
     }
 
-    private void restoreSettings() {
+    private void restoreSettings(Catalog present) {
         JsonNode defaults = Json.MAPPER.valueToTree(Settings.DEFAULT);
         Map<String, Number> taken = new TreeMap<>();
         List<String> kept = new ArrayList<>();
@@ -90,24 +91,23 @@ final class CatalogRestore {
         note("Kept this cluster's own value of the settings", kept);
     }
 
-    private void restoreKeys() {
-        Predicate<BackupFile.Key> revoked = key -> isOwn()
-                || basis.revokedKeys().contains(key.name())
-                || basis.revokedKeys().contains(key.secretHash());
-        List<BackupFile.Key> lacking = lacking(saved.keys(), present.keys(), BackupFile.Key::name);
-        List<BackupFile.Key> taken = lacking.stream().filter(revoked.negate()).toList();
-        taken.forEach(key -> operator.call(
-                        "PUT",
-                        "/v1/keys/" + Url.encode(key.name()),
-                        Map.of("queries_per_s", key.queriesPerSecond(), "secret_hash", key.secretHash()))
-                .join());
-        note("Restored the keys", taken.stream().map(BackupFile.Key::name).toList());
-        note(
-                "Left out the keys that were revoked here",
-                lacking.stream().filter(revoked).map(BackupFile.Key::name).toList());
+    /** The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. */
+    private void restoreKeys(Catalog present) {
+        List<String> leftOut = new ArrayList<>();
+        for (BackupFile.Key key : lacking(saved.keys(), present.keys(), BackupFile.Key::name)) {
+            boolean taken = !isOwn()
+                    && operator.call("POST", "/v1/restores/current/keys", key)
+                                    .join()
+                                    .path("saved")
+                                    .asInt()
+                            == 1;
+            (taken ? restoredKeys : leftOut).add(key.name());
+        }
+        note("Restored the keys", restoredKeys);
+        note("Left out the keys that were revoked or replaced here", leftOut);
     }
 
-    private void restoreKinds() {
+    private void restoreKinds(Catalog present) {
         Map<String, Kind> here = present.kinds().stream()
                 .map(kind -> basis.kindsWithMaxAge().contains(kind.name()) ? kind : kind.withMaxAgeSeconds(null))
                 .collect(Collectors.toMap(Kind::name, Function.identity()));
@@ -119,12 +119,14 @@ final class CatalogRestore {
             if (kind.equals(old)) {
                 continue;
             }
-            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old) && makeWay(old, kind))) {
+            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old) && makeWay(old, kind, present))) {
                 operator.putKind(kind).join();
+                restoredKinds.add(kind.name());
             } else {
                 (old.family() == kind.family() ? kept : ofOtherFamily).add(kind.name());
             }
         }
+        note("Restored the kinds", restoredKinds);
         note("Kept this cluster's own definition of the kinds", kept);
         note("Left out the models and readings of the kinds that have another family here", ofOtherFamily);
         Map<String, byte[]> own = present.kindModels().stream().collect(Collectors.toMap(Model::id, Model::model));
@@ -136,9 +138,12 @@ final class CatalogRestore {
                         operator.putKindModel(model.id(), model.model()).join());
     }
 
-    /** A family is fixed, so a kind with another must be deleted first. False if it has sensors or a model. */
-    private boolean makeWay(Kind old, Kind kind) {
-        if (old.family() == kind.family()) {
+    /**
+     * Another family, unit, range or fault code would change what the kind's values mean, so it must be deleted first. False
+     * if it has sensors or a model.
+     */
+    private boolean makeWay(Kind old, Kind kind, Catalog present) {
+        if (old.equals(kind.withMaxAgeSeconds(null))) {
             return true;
         }
         if (present.kindModels().stream().anyMatch(model -> model.id().equals(old.name()))) {
@@ -167,24 +172,15 @@ final class CatalogRestore {
                         != kind.withMaxAgeSeconds(null).maxAgeSecondsAt(pollSeconds);
     }
 
-    /** The cluster adds them paused. They run only where no other cluster can be reading the same sensors. */
-    private void restoreGateways(boolean oldClusterStopped) {
-        List<Gateway> added = lacking(saved.gateways(), present.gateways(), Gateway::id);
-        put(added);
+    /** They run only where no other cluster can be reading the same sensors. */
+    private void restoreGateways(Catalog present, boolean oldClusterStopped) {
+        boolean pausesAll = !isOwn() && !oldClusterStopped && !hasSensors();
+        restore(pausesAll ? saved.gateways() : lacking(saved.gateways(), present.gateways(), Gateway::id), isOwn());
         if (oldClusterStopped && !isOwn()) {
             return;
         }
-        Set<String> ran = running();
-        if (isOwn()) {
-            put(added);
-        } else if (!hasSensors()) {
-            setPaused(ran, true);
-        }
-        List<String> paused = operator.gateways().join().stream()
-                .filter(gateway -> gateway.paused() && ran.contains(gateway.id()))
-                .map(Gateway::id)
-                .toList();
-        note("No sensor is read behind these gateways, which are paused", paused);
+        List<String> paused = pausedThoughRan();
+        note(PAUSED, paused);
         if (!paused.isEmpty() && !isOwn()) {
             notes.add(
                     "Two clusters must not read the same sensors. Once the one that was backed up has stopped for good,"
@@ -192,18 +188,34 @@ final class CatalogRestore {
         }
     }
 
-    /** Resumes the gateways that ran in another cluster's backup. Every budget must have been counted as spent first. */
-    void takeOver() {
-        if (!isOwn()) {
-            setPaused(running(), false);
+    /**
+     * Resumes the gateways that ran in another cluster's backup and that a restore paused, and gives lines for the operator.
+     * Every budget must have been counted as spent first.
+     */
+    List<String> takeOver() {
+        if (isOwn()) {
+            return List.of();
         }
+        restore(saved.gateways(), true);
+        List<String> paused = pausedThoughRan();
+        return paused.isEmpty() ? List.of() : List.of(line(PAUSED, paused));
     }
 
-    private Set<String> running() {
-        return saved.gateways().stream()
+    private List<String> pausedThoughRan() {
+        Set<String> ran = saved.gateways().stream()
                 .filter(gateway -> !gateway.paused())
                 .map(Gateway::id)
                 .collect(Collectors.toSet());
+        return operator.gateways().join().stream()
+                .filter(gateway -> gateway.paused() && ran.contains(gateway.id()))
+                .map(Gateway::id)
+                .toList();
+    }
+
+    private void restore(List<Gateway> gateways, boolean mayRun) {
+        if (!gateways.isEmpty()) {
+            operator.restoreGateways(gateways, mayRun).join();
+        }
     }
 
     /** An older release could remove a gateway as its first sensor was registered. */
@@ -211,9 +223,11 @@ final class CatalogRestore {
         Set<String> known = operator.gateways().join().stream().map(Gateway::id).collect(Collectors.toSet());
         List<String> unknown =
                 used.stream().filter(id -> !known.contains(id)).sorted().toList();
-        put(unknown.stream()
-                .map(id -> new Gateway(id, "unknown.invalid:1", 1, true))
-                .toList());
+        restore(
+                unknown.stream()
+                        .map(id -> new Gateway(id, "unknown.invalid:1", 1, true))
+                        .toList(),
+                false);
         note("The backup has sensors behind gateways that it lacks. Give an address to, and resume", unknown);
     }
 
@@ -221,24 +235,15 @@ final class CatalogRestore {
         return operator.status().join().path("sensors").asLong() > 0;
     }
 
-    private void setPaused(Set<String> ids, boolean paused) {
-        put(operator.gateways().join().stream()
-                .filter(one -> ids.contains(one.id()) && one.paused() != paused)
-                .map(one -> new Gateway(one.id(), one.address(), one.readsPerSecond(), paused))
-                .toList());
-    }
-
-    private void put(List<Gateway> gateways) {
-        if (!gateways.isEmpty()) {
-            operator.putGateways(gateways).join();
-        }
-    }
-
     private void note(String what, List<String> names) {
         if (!names.isEmpty()) {
-            String more = names.size() > MOST_NAMED ? " and " + (names.size() - MOST_NAMED) + " more." : ".";
-            notes.add(names.stream().limit(MOST_NAMED).collect(Collectors.joining(", ", what + ": ", more)));
+            notes.add(line(what, names));
         }
+    }
+
+    private static String line(String what, List<String> names) {
+        String more = names.size() > MOST_NAMED ? " and " + (names.size() - MOST_NAMED) + " more." : ".";
+        return names.stream().limit(MOST_NAMED).collect(Collectors.joining(", ", what + ": ", more));
     }
 
     private static <T> List<T> lacking(List<T> saved, List<T> present, Function<T, String> nameOf) {

@@ -3,7 +3,7 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -14,12 +14,10 @@ import java.util.stream.Collectors;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
-import org.harbinger.transfer.Arrivals;
 import org.harbinger.transfer.Pipeline;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.RestoreBasis;
-import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -64,9 +62,13 @@ final class RestoreCommand implements Runnable {
         Refusal.require(abandon == (file == null), "FILE", "or --abandon is needed, and not both");
         if (abandon) {
             System.out.println(
-                    cluster.asOperator(operator -> mark(operator, "DELETE", ""))
-                            ? "The restore is abandoned. Answers no longer say that sensors are missing."
-                            : "No restore was under way.");
+                    switch (cluster.asOperator(
+                            operator -> operator.remove(CURRENT).join())) {
+                        case REMOVED -> "The restore is abandoned. Answers no longer say that sensors are missing.";
+                        case THERE_WAS_NONE -> "No restore was under way.";
+                        case UNKNOWN ->
+                            "No restore is under way now. Either a try that failed to answer abandoned it, or there was none.";
+                    });
             return;
         }
         cluster.asOperator(operator -> restore(operator, Objects.requireNonNull(file), oldClusterStopped));
@@ -79,51 +81,51 @@ final class RestoreCommand implements Runnable {
     /** Gives the number of sensors added. The file is read through once first, so a damaged one changes nothing. */
     static long restore(Operator operator, Path file, boolean oldClusterStopped) {
         String ofFile = queryFor(file);
-        boolean resumed = mark(operator, "PUT", ofFile);
-        AtomicLong highestSeq = new AtomicLong();
-        Arrivals arrivals = new Arrivals();
-        Set<String> gateways = new HashSet<>();
-        BackupFile.Head saved;
-        try (Pipeline pipeline = new Pipeline()) {
-            saved = BackupFile.read(
-                    file,
-                    batch -> pipeline.submit(batch::parse, states -> {
-                        for (SensorState state : states) {
-                            gateways.add(state.sensor().gateway());
-                            arrivals.add(
-                                    state.sensor().kind(),
-                                    state.sensor().lat(),
-                                    state.sensor().lon());
-                            highestSeq.accumulateAndGet(
-                                    state.reading() == null
-                                            ? 0
-                                            : state.reading().seq(),
-                                    Math::max);
-                        }
-                    }));
-            pipeline.finish();
-        } catch (IOException | CompletionException e) {
-            if (!resumed) {
-                mark(operator, "DELETE", ofFile);
+        boolean begun = false;
+        // Another restore's batches may leave a server no room for any step of this one.
+        try (Pipeline steps = new Pipeline()) {
+            boolean resumed = steps.run(() -> mark(operator, "PUT", ofFile));
+            begun = true;
+            List<Kind> kinds = steps.run(() -> operator.kinds().join());
+            BackupSurvey survey;
+            try {
+                survey = new BackupSurvey(file, kinds);
+            } catch (IllegalArgumentException unusable) {
+                if (!resumed) {
+                    steps.run(() -> mark(operator, "DELETE", ofFile));
+                }
+                throw unusable;
             }
-            throw new IllegalArgumentException(
-                    e instanceof IOException ? e.getMessage() : file + " is not a backup", e);
+            return load(operator, file, ofFile, survey, oldClusterStopped, steps);
+        } catch (CompletionException | UncheckedIOException | Refusal stopped) {
+            if (begun || (stopped.getCause() instanceof Refusal why && why.code() == Refusal.Code.UNAVAILABLE)) {
+                System.err.println("The restore may be unfinished, and then no answer is complete. Run the same command"
+                        + " again to finish, or give it up with: harbinger restore --abandon");
+            }
+            throw stopped;
         }
-        RestoreBasis basis = Wholeness.basisOf(operator);
-        CatalogRestore catalog = new CatalogRestore(operator, saved, basis);
-        catalog.run(gateways, oldClusterStopped).forEach(System.out::println);
-        operator.call("POST", "/v1/restores", Map.of("highest_seq", highestSeq.get()))
-                .join();
+    }
+
+    private static long load(
+            Operator operator,
+            Path file,
+            String ofFile,
+            BackupSurvey survey,
+            boolean oldClusterStopped,
+            Pipeline steps) {
+        RestoreBasis basis = steps.run(() -> Wholeness.basisOf(operator));
+        CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
+        steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
+        steps.run(() -> operator.call("POST", "/v1/restores", Map.of("highest_seq", survey.highestSeq()))
+                .join());
         if (oldClusterStopped) {
-            catalog.takeOver();
+            steps.run(catalog::takeOver).forEach(System.out::println);
         }
-        arrivals.announce(new RemoteRegistry(operator));
-        long added = restoreSensors(operator, file, ofFile, kindsInAnotherUnit(operator, saved));
-        JsonNode missing = operator.call(
-                        "POST",
-                        CURRENT + "/end" + ofFile,
-                        Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch()))
-                .join()
+        survey.arrivals.announce(new RemoteRegistry(operator));
+        long added = restoreSensors(operator, file, steps.run(() -> kindsInAnotherUnit(operator, survey.head)));
+        Map<String, Object> end = Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch());
+        JsonNode missing = steps.run(() ->
+                        operator.call("POST", CURRENT + "/end" + ofFile, end).join())
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
         if (!missing.isEmpty()) {
@@ -166,7 +168,7 @@ final class RestoreCommand implements Runnable {
         return kinds;
     }
 
-    private static long restoreSensors(Operator operator, Path file, String ofFile, Set<String> inAnotherUnit) {
+    private static long restoreSensors(Operator operator, Path file, Set<String> inAnotherUnit) {
         AtomicLong added = new AtomicLong();
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
@@ -176,7 +178,7 @@ final class RestoreCommand implements Runnable {
                                             batch.withoutValuesOf(inAnotherUnit).json())
                                     .join(),
                             report -> {
-                                requireAllSaved(report, operator, ofFile);
+                                requireAllSaved(report);
                                 added.addAndGet(report.created());
                             }));
             pipeline.finish();
@@ -186,13 +188,12 @@ final class RestoreCommand implements Runnable {
         return added.get();
     }
 
-    /** A file with a row that is refused can never finish, so its restore is left for any other backup's to end. */
-    private static void requireAllSaved(BulkReport report, Operator operator, String ofFile) {
+    /** The file was found sound, so the cluster has changed meanwhile, as when a gateway is removed. */
+    private static void requireAllSaved(BulkReport report) {
         if (!report.refused().isEmpty()) {
-            mark(operator, "PUT", "");
-            mark(operator, "DELETE", ofFile);
             BulkReport.RefusedLine first = report.refused().getFirst();
-            throw new IllegalArgumentException("the restore stopped at sensor " + first.id() + ": " + first.detail());
+            throw new Refusal(
+                    Refusal.Code.CONFLICT, "the restore stopped at sensor " + first.id() + ": " + first.detail());
         }
     }
 }

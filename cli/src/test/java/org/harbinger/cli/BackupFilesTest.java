@@ -22,6 +22,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Sensor;
+import org.harbinger.cli.Meddler.Fate;
 import org.harbinger.client.Operator;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
@@ -80,19 +81,12 @@ class BackupFilesTest {
                 OneServer spare = withASensor("spare", "test", "t1")) {
             BackupCommand.save(old.operator, file);
             RestoreCommand.restore(spare.operator, file);
-            String saved;
-            try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-                saved = new String(in.readAllBytes(), StandardCharsets.UTF_8);
-            }
-            // The step that spends the budgets is the one that refuses such a number.
-            String reading =
-                    "\"reading\":{\"value\":1,\"seq\":" + (1L << 52) + ",\"taken_at\":\"2027-01-04T08:00:00Z\"}";
-            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-                out.write(saved.replace("\"reading\":null", reading).getBytes(StandardCharsets.UTF_8));
-            }
 
-            assertThatThrownBy(() -> RestoreCommand.restore(spare.operator, file, true))
-                    .hasMessageContaining("highest_seq");
+            try (Meddler proxy = new Meddler(
+                    spare, request -> request.equals("POST /v1/restores") ? Fate.UNAUTHORIZED : Fate.PASSED)) {
+                assertThatThrownBy(() -> RestoreCommand.restore(proxy.operator, file, true))
+                        .hasMessageContaining("the proxy says no");
+            }
 
             assertThat(spare.operator.gateways().join())
                     .filteredOn(Gateway::paused)
@@ -184,7 +178,7 @@ class BackupFilesTest {
             server.operator.changeSettings(usual.settings()).join();
             server.operator.putKind(Kind.BIKE_DOCK).join();
 
-            RestoreBasis released = new RestoreBasis("", 0, true, List.of(), List.of());
+            RestoreBasis released = new RestoreBasis("", 0, true, List.of());
             new CatalogRestore(server.operator, head, released).run(Set.of("g"), false);
 
             assertThat(BackupCommand.catalogOf(server.operator)).isEqualTo(usual);
@@ -257,6 +251,33 @@ class BackupFilesTest {
 
             assertThat(operator.sensor("heat").join().reading()).isNull();
             assertThat(operator.sensor("bike-dock").join().reading().value()).isEqualTo(68);
+        }
+    }
+
+    @Test
+    void aBuiltInKindThatIsInUseKeepsItsUnitAndRange() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer old = new OneServer(folder.resolve("old"));
+                OneServer spare = withASensor("spare", "test", "t1")) {
+            old.operator
+                    .putKind(new Kind("bike-dock", "bikes", Family.COUNT, 0, 5))
+                    .join();
+            old.operator
+                    .putKind(new Kind("river-gauge", "mm", Family.CONTINUOUS, -100, 900))
+                    .join();
+            old.operator
+                    .putKind(new Kind("air-monitor", "mg/m3", Family.CONTINUOUS, 0, 10))
+                    .join();
+            BackupCommand.save(old.operator, file);
+            spare.operator
+                    .putSensor(Sensor.of("t2", "river-gauge", "test", 1, 2))
+                    .join();
+
+            RestoreCommand.restore(spare.operator, file);
+
+            assertThat(spare.operator.kinds().join())
+                    .extracting(kind -> kind.name() + " " + kind.unit() + " " + kind.max())
+                    .contains("bike-dock bikes 1000.0", "river-gauge m 900.0", "air-monitor mg/m3 10.0");
         }
     }
 

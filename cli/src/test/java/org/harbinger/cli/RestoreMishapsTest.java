@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Area;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A backup with one gateway and no sensors, which is edited by hand, or restored twice. */
@@ -64,14 +64,12 @@ class RestoreMishapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the fields of an entry are not checked", withExceptions = AssertionError.class)
     void aNullKindModelIsTakenOrRefusedCleanly() throws IOException {
         assertTakenOrRefusedCleanly(head ->
                 head.withArray("kind_models").addObject().put("id", "bike-dock").putNull("model"));
     }
 
     @Test
-    @ExpectedToFail(value = "the command cannot tell who paused a gateway", withExceptions = AssertionError.class)
     void aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused() throws IOException {
         try (OneServer heir = new OneServer(folder.resolve("heir"))) {
             RestoreCommand.restore(heir.operator, file, true);
@@ -84,6 +82,40 @@ class RestoreMishapsTest {
             assertThat(heir.operator.gateways().join())
                     .extracting(Gateway::paused)
                     .containsExactly(true);
+        }
+    }
+
+    @Test
+    void aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot() throws IOException {
+        Path larger = folder.resolve("larger.jsonl.gz");
+        String address = Ports.freeAddress();
+        old.operator
+                .putGateways(Stream.of("paused-before", "paused-since", "moved", "ran-here")
+                        .map(id -> new Gateway(id, address, 5, false))
+                        .toList())
+                .join();
+        BackupCommand.save(old.operator, larger);
+        try (OneServer heir = new OneServer(folder.resolve("heir"))) {
+            heir.operator
+                    .putGateways(List.of(
+                            new Gateway("paused-before", Ports.freeAddress(), 5, true),
+                            new Gateway("ran-here", Ports.freeAddress(), 5, false)))
+                    .join();
+            RestoreCommand.restore(heir.operator, larger);
+            assertThat(heir.operator.gateways().join()).hasSize(5).allMatch(Gateway::paused);
+            heir.operator
+                    .call("PATCH", "/v1/gateways/paused-since", Map.of("paused", true))
+                    .join();
+            heir.operator
+                    .call("PUT", "/v1/gateways/moved", Map.of("address", Ports.freeAddress(), "reads_per_s", 9))
+                    .join();
+
+            RestoreCommand.restore(heir.operator, larger, true);
+
+            assertThat(heir.operator.gateways().join())
+                    .filteredOn(Gateway::paused)
+                    .extracting(Gateway::id)
+                    .containsExactlyInAnyOrder("paused-before", "paused-since");
         }
     }
 

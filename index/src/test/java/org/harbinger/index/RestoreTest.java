@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -260,6 +261,66 @@ class RestoreTest {
         assertThat(cluster.await(cluster.registry().get(dock.id())).modelVersion())
                 .isOne();
         assertThat(cluster.search("s0", TestCluster.nearby()).rows().label(0)).isEqualTo(label);
+    }
+
+    @Test
+    void shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn() {
+        TestCluster old = new TestCluster(2, 1);
+        List<Sensor> docks = old.register(4);
+        docks.forEach(old::demand);
+        TestCluster cluster = new TestCluster(3, 1);
+        cluster.runSeconds(10);
+        Sensor moved = docks.get(2);
+        Sensor resized = docks.get(3);
+        cluster.await(cluster.registry().put(docks.get(0).withAttributes(Map.of("ward", "7"))));
+        cluster.await(cluster.registry().put(docks.get(1).withReports(true)));
+        cluster.await(cluster.registry().put(changed(moved, moved.lat() + 0.01, moved.capacity())));
+        cluster.await(cluster.registry().put(changed(resized, resized.lat(), resized.capacity() + 50)));
+
+        restore(cluster, old);
+
+        assertThat(docks)
+                .extracting(
+                        dock -> cluster.await(cluster.registry().get(dock.id())).modelVersion())
+                .containsExactly(1L, 1L, 0L, 0L);
+    }
+
+    @Test
+    void shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt() {
+        TestCluster old = new TestCluster(2, 1);
+        Sensor dock = old.register(1).getFirst();
+        TestCluster cluster = new TestCluster(3, 1);
+        cluster.runSeconds(10);
+        restore(cluster, old);
+        restore(cluster, old);
+        old.demand(dock);
+
+        restore(cluster, old);
+
+        assertThat(cluster.search("s0", TestCluster.nearby()).rows().label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    private static Sensor changed(Sensor dock, double lat, int capacity) {
+        return new Sensor(
+                dock.id(),
+                dock.kind(),
+                dock.gateway(),
+                lat,
+                dock.lon(),
+                dock.name(),
+                capacity,
+                dock.readsPerHour(),
+                false);
+    }
+
+    private static void restore(TestCluster cluster, TestCluster from) {
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(1));
+        cluster.await(cluster.admin()
+                .restoreSensors(from.listAll().stream()
+                        .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model()))
+                        .toList()));
+        cluster.await(cluster.admin().markRestore(false));
     }
 
     @Test

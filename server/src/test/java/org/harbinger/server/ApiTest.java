@@ -298,6 +298,10 @@ class ApiTest {
         ok("PATCH", "/v1/servers/s1", "{'draining':false}");
         ok("DELETE", "/v1/servers/s9", "");
         refusal(409, "DELETE", "/v1/servers/s1", "");
+        refusal(409, "POST", "/v1/restores/current/gateways", "{'id':'g','address':'10.0.0.7:7500','reads_per_s':1}");
+        ok("POST", "/v1/restores/current/keys", "{'name':'restored','queries_per_s':1,'secret_hash':'h'}");
+        ok("DELETE", "/v1/keys/restored", "");
+        refusal(400, "POST", "/v1/restores", "{'highest_seq':4503599627370496}");
         ok("POST", "/v1/restores", "{'highest_seq':5}");
         ok("GET", "/v1/restores/basis", "");
         ok("POST", "/v1/restores/current/end", "{'own_backup':true}");

@@ -37,7 +37,8 @@ public final class Pipeline implements AutoCloseable {
         completions.add(() -> then.accept(result.join()));
     }
 
-    private <T> T run(Supplier<T> work) {
+    /** Does one piece of work on this thread, as patiently as a batch. */
+    public <T> T run(Supplier<T> work) {
         for (int triesAlone = 0; ; triesAlone++) {
             Lock lock = triesAlone == 0 ? room.readLock() : room.writeLock();
             lock.lock();

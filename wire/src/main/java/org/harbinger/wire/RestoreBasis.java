@@ -8,8 +8,6 @@ import java.util.List;
  * @param cluster its id; empty if a release without ids created it
  * @param epoch rises with each forced recovery
  * @param incomplete whether a restore or a recovery is unfinished, or sensors are known to be missing
- * @param revokedKeys the names and the hashes of the keys that were revoked in it
  * @param kindsWithMaxAge those whose {@code max_age_s} was set, and does not follow the settings
  */
-public record RestoreBasis(
-        String cluster, long epoch, boolean incomplete, List<String> revokedKeys, List<String> kindsWithMaxAge) {}
+public record RestoreBasis(String cluster, long epoch, boolean incomplete, List<String> kindsWithMaxAge) {}

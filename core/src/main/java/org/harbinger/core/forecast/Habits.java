@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import java.util.Arrays;
 import org.harbinger.api.Kind;
 
 /** The part of a sensor's model that outlasts its readings. */
@@ -9,6 +10,13 @@ public final class Habits {
     /** As {@link #alone}, but a model whose last reading is later than {@code millis} stays whole. */
     public static byte[] aloneUnlessReadAfter(Kind kind, byte[] model, long millis) {
         return SensorModel.decode(kind, model).track.lastMillis > millis ? model : alone(kind, model);
+    }
+
+    /** Whether it is the model that a sensor starts with. */
+    public static boolean isBlank(Kind kind, byte[] model) {
+        SensorModel blank = new SensorModel(kind);
+        blank.clear();
+        return Arrays.equals(model, blank.encode());
     }
 
     /** The same model, as of a sensor that has yet to be read. */

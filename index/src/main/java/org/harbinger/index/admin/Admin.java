@@ -2,6 +2,7 @@ package org.harbinger.index.admin;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -32,7 +33,20 @@ public interface Admin {
      * Saves the gateways that {@code change}, applied perhaps more than once, makes of the current ones, and gives them.
      * Unlike a read and a put, it cannot undo a change made in between.
      */
-    CompletableFuture<List<Gateway>> changeGateways(Function<Topology, List<Gateway>> change);
+    default CompletableFuture<List<Gateway>> changeGateways(Function<Topology, List<Gateway>> change) {
+        return changeGateways(change, Set.of());
+    }
+
+    /** The same. No restore resumes those that the operator has {@code toldToPause}, even if a restore paused them first. */
+    CompletableFuture<List<Gateway>> changeGateways(Function<Topology, List<Gateway>> change, Set<String> toldToPause);
+
+    /**
+     * Adds those of a backup's gateways that the cluster lacks, during a restore. A repeat changes nothing.
+     *
+     * @param mayRun whether no other cluster can be reading their sensors. Those that ran in the backup are then added running,
+     *     or resumed if only a restore paused them. Otherwise they are all paused.
+     */
+    CompletableFuture<Void> restoreGateways(List<Gateway> saved, boolean mayRun);
 
     /** Removes a gateway that no sensor uses, and says whether there was one. */
     CompletableFuture<Boolean> deleteGateway(String id);
@@ -45,6 +59,9 @@ public interface Admin {
 
     /** Saves the key that {@code change}, applied perhaps more than once, makes of the one with that name, and gives it. */
     CompletableFuture<ApiKey> changeKey(String name, Function<Optional<ApiKey>, ApiKey> change);
+
+    /** Adds a backup's key, unless its name is in use, or that or its secret was revoked. Says whether the cluster then has it. */
+    CompletableFuture<Boolean> restoreKey(ApiKey key);
 
     /** Revokes a key's secret, under every name that it has, and says whether there was one. */
     CompletableFuture<Boolean> deleteKey(String name);

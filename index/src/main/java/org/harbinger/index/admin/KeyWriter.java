@@ -29,6 +29,24 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
                 .thenApply(_ -> Objects.requireNonNull(saved.get()));
     }
 
+    /** As in {@link Admin#restoreKey}. */
+    CompletableFuture<Boolean> restore(ApiKey key) {
+        return writer.edit(
+                        patience,
+                        seen -> seen.key(name) != null || wasRevoked(key, seen)
+                                ? new MapWriter.Edit(List.of(), List.of())
+                                : edit(seen, key))
+                .thenApply(now -> key.equals(now.key(name)));
+    }
+
+    private static boolean wasRevoked(ApiKey key, Topology seen) {
+        return seen.since(0).getEntriesList().stream()
+                .filter(entry -> entry.hasKey() && entry.getDeleted())
+                .map(Entry::getKey)
+                .anyMatch(old ->
+                        old.getName().equals(key.name()) || old.getSecretHash().equals(key.secretHash()));
+    }
+
     /** Says whether there was such a key. */
     CompletableFuture<Boolean> revoke() {
         AtomicBoolean existed = new AtomicBoolean();

@@ -33,16 +33,6 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
             "The restore of another backup has not finished, so no answer is complete."
                     + " Unless it is running, run it again, or go on without the rest with: harbinger restore --abandon";
 
-    /** Two clusters would each spend a sensor's whole budget, and cancel each other's arms. */
-    static List<Gateway> asAdded(List<Gateway> gateways, Topology seen) {
-        boolean pauses = seen.cluster().getRepairs().getPausesNewGateways();
-        return gateways.stream()
-                .map(one -> pauses && seen.gateway(one.id()) == null
-                        ? new Gateway(one.id(), one.address(), one.readsPerSecond(), true)
-                        : one)
-                .toList();
-    }
-
     CompletableFuture<Boolean> mark(boolean underWay, String backup) {
         return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
                 .thenCompose(_ -> patience.retry(map::refresh))

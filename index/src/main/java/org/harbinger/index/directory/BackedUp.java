@@ -1,6 +1,7 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Reading;
@@ -34,11 +35,41 @@ public record BackedUp(
         this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE);
     }
 
-    /** This, or only its registration if its kind has been put again with another family since. */
+    /** Throws a {@link org.harbinger.api.Refusal} if its model is damaged. A shard takes a carried model on trust. */
+    public void checkModel() {
+        if (!model.isEmpty()) {
+            byte[] bytes = model.toByteArray();
+            Family family = Forecaster.familyOf(bytes);
+            // The range may have been narrowed since the model's last reading, which the shard then forgets.
+            double max = family == Family.TWO_STATE ? 1 : Double.MAX_VALUE;
+            Forecaster.validateModel(new Kind("any", "", family, family == Family.CONTINUOUS ? -max : 0, max), bytes);
+        }
+    }
+
+    /**
+     * This, or only its registration if its kind has been put again with another family since. A blank model is left out,
+     * since it would pass for an upload, and keep a later backup's out.
+     */
     BackedUp asOf(Kind kind) {
-        return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
-                ? this
-                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
+        if (model.isEmpty()) {
+            return this;
+        }
+        byte[] bytes = model.toByteArray();
+        if (Forecaster.familyOf(bytes) != kind.family()) {
+            return new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
+        }
+        return Habits.isBlank(kind, bytes)
+                ? new BackedUp(
+                        sensor, reading, misses, answeredOutOfService, ByteString.EMPTY, modelOutdated, liabilities)
+                : this;
+    }
+
+    /** Whether its model holds for the sensor as that is registered now. */
+    boolean modelFits(Sensor now) {
+        return now.kind().equals(sensor.kind())
+                && now.lat() == sensor.lat()
+                && now.lon() == sensor.lon()
+                && now.capacity() == sensor.capacity();
     }
 
     /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.Range;
@@ -235,20 +234,22 @@ public final class Directory implements Registry {
     /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
     private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, Topology topology, Patience patience) {
         return sensors.restore(rows, topology.cluster().getSeqFloor(), patience).thenCompose(saved -> {
-            Map<Sensor, ByteString> present = new LinkedHashMap<>();
+            Map<String, BackedUp> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
                 if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
                         && !rows.get(i).model().isEmpty()) {
-                    present.put(rows.get(i).sensor(), rows.get(i).modelAlone(kindOf(rows.get(i), topology)));
+                    present.put(rows.get(i).sensor().id(), rows.get(i));
                 }
             }
-            return registered(present.keySet().stream().map(Sensor::id).toList(), false, patience)
+            return registered(List.copyOf(present.keySet()), false, patience)
                     .thenCompose(found -> models.put(
                             found.stream()
                                     .filter(now -> now.modelVersion() == 0 && now.reading() == null)
-                                    .flatMap(now -> Stream.ofNullable(present.get(now.sensor()))
-                                            .map(model ->
-                                                    new ModelUpload(now.sensor().id(), model)))
+                                    .flatMap(now -> Stream.ofNullable(
+                                                    present.get(now.sensor().id()))
+                                            .filter(row -> row.modelFits(now.sensor())))
+                                    .map(row ->
+                                            new ModelUpload(row.sensor().id(), row.modelAlone(kindOf(row, topology))))
                                     .toList(),
                             patience))
                     .thenApply(_ -> saved);
@@ -360,17 +361,10 @@ public final class Directory implements Registry {
         }
     }
 
-    /** A shard takes a carried model on trust. */
     private static void check(BackedUp row, Topology topology) {
         check(row.sensor(), topology);
         requireSize(row.model(), MAX_MODEL_BYTES);
-        Kind kind = kindOf(row, topology);
-        if (!row.asOf(kind).model().isEmpty()) {
-            // The range may have been narrowed since the model's last reading, which the shard then forgets.
-            double max = kind.family() == Family.TWO_STATE ? 1 : Double.MAX_VALUE;
-            Kind widest = new Kind(kind.name(), "", kind.family(), kind.family() == Family.CONTINUOUS ? -max : 0, max);
-            Forecaster.validateModel(widest, row.model().toByteArray());
-        }
+        row.checkModel();
     }
 
     private static Kind kindOf(BackedUp row, Topology topology) {

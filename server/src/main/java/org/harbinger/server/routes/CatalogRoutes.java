@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -23,14 +24,13 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
-import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.Model;
 import org.jspecify.annotations.Nullable;
 
 /** Kinds and gateways. Reads see every write that was acknowledged before them, on any server. */
 public final class CatalogRoutes {
-    private static final int MAX_BODY_BYTES = 8 << 20;
+    static final int MAX_BODY_BYTES = 8 << 20;
 
     private final Admin admin;
     private final Registry registry;
@@ -59,10 +59,7 @@ public final class CatalogRoutes {
                 Route.of("GET /v1/gateways", OPERATOR, _ -> gateways()),
                 Route.of("POST /v1/gateways", OPERATOR, this::putGateways).withBodyUpTo(MAX_BODY_BYTES),
                 Route.of("GET /v1/gateways/{id}", OPERATOR, this::gateway),
-                Route.of(
-                        "PUT /v1/gateways/{id}",
-                        OPERATOR,
-                        request -> save(request, replacement(request.fields(), request.pathValue()))),
+                Route.of("PUT /v1/gateways/{id}", OPERATOR, this::putGateway),
                 Route.of("PATCH /v1/gateways/{id}", OPERATOR, this::changeGateway),
                 Route.of(
                         "DELETE /v1/gateways/{id}",
@@ -146,10 +143,15 @@ public final class CatalogRoutes {
         return found("gateway", map().gateway(request.pathValue()));
     }
 
+    private Gateway putGateway(Request request) {
+        Fields fields = request.fields();
+        return save(request, fields, replacement(fields, request.pathValue()));
+    }
+
     private Gateway changeGateway(Request request) {
         Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_s"));
         String id = request.pathValue();
-        return save(request, map -> {
+        return save(request, fields, map -> {
             Gateway old = found("gateway", map.gateway(id));
             return new Gateway(
                     id,
@@ -180,22 +182,30 @@ public final class CatalogRoutes {
         }
     }
 
-    private Gateway save(Request request, Function<Topology, Gateway> change) {
-        return request.write(() -> admin.changeGateways(map -> List.of(change.apply(map))))
+    private Gateway save(Request request, Fields fields, Function<Topology, Gateway> change) {
+        Set<String> toldToPause = saysPause(fields) ? Set.of(request.pathValue()) : Set.of();
+        return request.write(() -> admin.changeGateways(map -> List.of(change.apply(map)), toldToPause))
                 .getFirst();
     }
 
+    private record GatewayLine(String id, boolean saysPause, Function<Topology, Gateway> change) {}
+
     private Map<String, Integer> putGateways(Request request) {
-        JsonLines<Function<Topology, Gateway>> lines =
-                JsonLines.parse(request.body(), fields -> replacement(fields, null));
-        if (!lines.refused().isEmpty()) {
-            BulkReport.RefusedLine bad = lines.refused().getFirst();
-            throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
-        }
-        List<JsonLines.Row<Function<Topology, Gateway>>> rows = lines.rows();
+        List<GatewayLine> lines = JsonLines.parse(
+                        request.body(),
+                        fields -> new GatewayLine(fields.id("id"), saysPause(fields), replacement(fields, null)))
+                .all();
+        Set<String> toldToPause = lines.stream()
+                .filter(GatewayLine::saysPause)
+                .map(GatewayLine::id)
+                .collect(Collectors.toSet());
         request.write(() -> admin.changeGateways(
-                map -> rows.stream().map(row -> row.value().apply(map)).toList()));
-        return Map.of("saved", rows.size());
+                map -> lines.stream().map(line -> line.change().apply(map)).toList(), toldToPause));
+        return Map.of("saved", lines.size());
+    }
+
+    private static boolean saysPause(Fields fields) {
+        return fields.flag("paused", false);
     }
 
     private Topology map() {

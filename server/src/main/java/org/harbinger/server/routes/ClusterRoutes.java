@@ -88,8 +88,14 @@ public final class ClusterRoutes {
     }
 
     private Settings changeSettings(Request request) {
-        Fields fields = request.fields()
-                .allowOnly(List.copyOf(Json.MAPPER.valueToTree(Settings.DEFAULT).propertyNames()));
+        UnaryOperator<Settings> change = changeOfSettings(request.fields());
+        return request.write(() -> admin.changeSettings(change));
+    }
+
+    /** Refuses bad values here, not on one of the loops. */
+    public static UnaryOperator<Settings> changeOfSettings(Fields given) {
+        Fields fields = given.allowOnly(
+                List.copyOf(Json.MAPPER.valueToTree(Settings.DEFAULT).propertyNames()));
         UnaryOperator<Settings> change = old -> new Settings(
                 fields.integer("shard_sensors", old.shardSensors()),
                 fields.number("shard_queries_per_s", old.shardQueriesPerSecond()),
@@ -97,8 +103,8 @@ public final class ClusterRoutes {
                 fields.number("anonymous_queries_per_s", old.anonymousQueriesPerSecond()),
                 fields.integer("dead_after_s", old.deadAfterSeconds()),
                 fields.number("app_reads_per_hour", old.appReadsPerHour()));
-        Objects.requireNonNull(change.apply(Settings.DEFAULT)); // Refuses bad values here, not on one of the loops.
-        return request.write(() -> admin.changeSettings(change));
+        Objects.requireNonNull(change.apply(Settings.DEFAULT));
+        return change;
     }
 
     private Map<String, Boolean> drain(Request request) {

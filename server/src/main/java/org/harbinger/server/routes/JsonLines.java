@@ -28,8 +28,6 @@ final class JsonLines<T> {
     static final int MAX_LINE_BYTES = 256 << 10;
     private static final int MAX_BATCH_BYTES = 4 << 20;
 
-    record Row<T>(int line, String id, T value) {}
-
     private final byte[] body;
     private final Function<Fields, T> reader;
     // By row.
@@ -78,14 +76,20 @@ final class JsonLines<T> {
         return List.of();
     }
 
-    /** All of them at once, for a small body in which none is {@link #refused}. */
-    List<Row<T>> rows() {
+    /** All of them at once, for a small body. Refuses it if any cannot be read. */
+    List<T> all() {
+        List<BulkReport.RefusedLine> refused = refused();
+        if (!refused.isEmpty()) {
+            BulkReport.RefusedLine bad = refused.getFirst();
+            throw new Refusal(Refusal.Code.INVALID, bad.parameter(), "line " + bad.line() + ": " + bad.detail());
+        }
         return IntStream.range(0, starts.size()).mapToObj(this::read).toList();
     }
 
-    private Row<T> read(int row) {
+    private T read(int row) {
         Fields fields = fieldsOf(row);
-        return new Row<>(lines.getInt(row), fields.id("id"), reader.apply(fields));
+        var _ = fields.id("id");
+        return reader.apply(fields);
     }
 
     private Fields fieldsOf(int row) {
@@ -126,7 +130,7 @@ final class JsonLines<T> {
             for (; from < to; from++) {
                 int row = (int) order[from];
                 try {
-                    batch.add(read(row).value());
+                    batch.add(read(row));
                     rows.add(row);
                 } catch (Refusal why) {
                     outcome.refuse(row, why);

@@ -3,9 +3,10 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
 import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
@@ -13,6 +14,7 @@ import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Topology;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -20,8 +22,8 @@ import org.harbinger.wire.Bodies;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.RestoreBasis;
 
-/** The steps of a restore: say that it is under way, prepare budgets and numbers, add the sensors, and end it. */
-final class RestoreRoutes {
+/** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
+public final class RestoreRoutes {
     private final Admin admin;
 
     RestoreRoutes(Admin admin) {
@@ -37,6 +39,10 @@ final class RestoreRoutes {
                         "GET /v1/restores/basis",
                         OPERATOR,
                         _ -> basis(admin.currentTopology().join())),
+                Route.of("POST /v1/restores/current/gateways", OPERATOR, this::gateways)
+                        .taking("may_run")
+                        .withBodyUpTo(CatalogRoutes.MAX_BODY_BYTES),
+                Route.of("POST /v1/restores/current/keys", OPERATOR, this::key),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
                 Route.of("POST /v1/restores/current/end", OPERATOR, this::end).taking("backup"),
                 Route.of(
@@ -45,6 +51,42 @@ final class RestoreRoutes {
                                 request -> JsonLines.parse(request.body(), RestoreRoutes::backedUp)
                                         .writeTo(request, admin::restoreSensors))
                         .withBodyUpTo(JsonLines.MAX_BYTES));
+    }
+
+    /** Throws a {@link Refusal} for the first of a backup's lines that no cluster would take, whatever it holds. */
+    public static void checkSensors(byte[] jsonLines) {
+        Map<String, BackedUp> byId = new HashMap<>();
+        JsonLines.parse(jsonLines, fields -> {
+                    BackedUp row = backedUp(fields);
+                    row.checkModel();
+                    BackedUp first = byId.putIfAbsent(row.sensor().id(), row);
+                    Refusal.require(first == null || first.equals(row), "id", "is that of an earlier, different line");
+                    return row;
+                })
+                .refused()
+                .forEach(bad -> {
+                    String whose = bad.id() == null ? "a sensor's line" : "sensor " + bad.id();
+                    throw new Refusal(Refusal.Code.INVALID, whose + ": " + bad.detail());
+                });
+    }
+
+    /** Throws a {@link Refusal} unless the fields are a key of a backup. */
+    public static ApiKey keyOf(Fields fields) {
+        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash"));
+        return new ApiKey(fields.text("name"), fields.text("secret_hash"), fields.number("queries_per_s"));
+    }
+
+    private Map<String, Integer> key(Request request) {
+        ApiKey key = keyOf(request.fields());
+        return Map.of("saved", request.write(() -> admin.restoreKey(key)) ? 1 : 0);
+    }
+
+    private Map<String, Integer> gateways(Request request) {
+        List<Gateway> saved = JsonLines.parse(request.body(), fields -> Bodies.gateway(fields, null))
+                .all();
+        boolean mayRun = request.parameters().flag("may_run");
+        request.write(() -> admin.restoreGateways(saved, mayRun));
+        return Map.of("saved", saved.size());
     }
 
     private Map<String, Boolean> begin(Request request) {
@@ -80,11 +122,6 @@ final class RestoreRoutes {
                 id == 0 ? "" : Long.toHexString(id),
                 map.epoch(),
                 map.cluster().getRestoring() || map.isRecovering(),
-                map.since(0).getEntriesList().stream()
-                        .filter(entry -> entry.hasKey() && entry.getDeleted())
-                        .flatMap(entry -> Stream.of(
-                                entry.getKey().getName(), entry.getKey().getSecretHash()))
-                        .toList(),
                 map.kinds().stream()
                         .filter(kind -> kind.maxAgeSeconds() != null)
                         .map(Kind::name)

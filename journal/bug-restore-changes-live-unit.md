@@ -1,0 +1,15 @@
+# A restore changed the unit of a kind that was in use
+
+**How it showed.** A tester found it on a real server with five river gauges in metres, by restoring the backup of a cluster that had them in millimetres. The kind became millimetres without a word, and 0.5 m was a predicted match for 2 m or more, in 2 runs of 2.
+
+**Cause.** A built-in kind that had never been changed gave way to the backup's, and only another family made the command ask whether it was in use.
+
+**Fix.** Only another `max_age_s` is taken without that. For any other difference the kind must have no sensors and no model. Otherwise it stays, and the backup's readings in another unit [are left out](bug-restore-keeps-other-unit.md). The command names the kinds that it took.
+
+**What failed first.** Nothing.
+
+**Test.** `BackupFilesTest.aBuiltInKindThatIsInUseKeepsItsUnitAndRange` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** Whoever imports sensors before a restore must also change their built-in kinds by hand. The command names those that it kept.

@@ -1,0 +1,15 @@
+# A restore gave no model to some sensors that had learnt nothing
+
+**How it showed.** A tester found it on a real server. 40 of 40 sensors that had been registered again with another name, attribute, pause or budget stayed unchecked after a restore. So did 10 of 10 that an earlier backup had brought in before they had learnt anything.
+
+**Cause.** A model was given back only if the whole registration was equal. And a backup's blank model was stored as an upload, which kept a later one out.
+
+**Fix.** The kind, place and capacity must be equal, and nothing else. A blank model is left out. A sensor that got one from an earlier release still counts as having had an upload.
+
+**What failed first.** Nothing.
+
+**Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix. `BackupTest` had counted blank models as restored, and now uploads real ones first.
+
+**Checked.** Not yet.
+
+**Cost.** None.
