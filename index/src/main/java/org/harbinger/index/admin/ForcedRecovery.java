@@ -1,6 +1,7 @@
 package org.harbinger.index.admin;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.Service;
@@ -33,6 +35,7 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.Forced;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.Outset;
+import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.MapHolders;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -260,16 +263,15 @@ final class ForcedRecovery {
         if (group == null || !isMap(group)) {
             return enter(outset).thenApply(_ -> found);
         }
-        if (found.isGone(group)) {
-            throw new Refusal(
-                    Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
-        }
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
                 .setRecovered(map.topology().since(0))
                 .setOutset(outset)
                 .build();
-        return revive(group, found.last(), newestCopy.toByteString())
+        return (found.isGone(group)
+                        ? foundEmptyMap()
+                        : CompletableFuture.completedFuture(found.last().holders(group)))
+                .thenCompose(holders -> revive(group, holders, newestCopy.toByteString()))
                 .thenCompose(_ -> patience().retry(map::refresh))
                 .thenCompose(revived -> {
                     if (!survivors.containsKey(Topology.MAP_GROUP)) {
@@ -279,6 +281,23 @@ final class ForcedRecovery {
                     return Futures.done();
                 })
                 .thenCompose(_ -> examine());
+    }
+
+    /**
+     * Gives this server a replica of the map to go on from, if it runs only so that its written-off files can be read. In
+     * a real cluster it must not, since after a power cut the others wait only for servers that have held the map.
+     */
+    private CompletableFuture<List<String>> foundEmptyMap() {
+        List<String> self = List.of(watch.self().name());
+        return WrittenOffFiles.areBeingRead(host).thenCompose(isCopy -> {
+            if (!isCopy) {
+                throw new Refusal(
+                        Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
+            }
+            // It gets no leader until it is forced, since its witnesses are silent.
+            return replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), self, Duration.ofSeconds(1))
+                    .handle((_, _) -> self);
+        });
     }
 
     private CompletableFuture<Void> enter(Outset outset) {
@@ -319,8 +338,9 @@ final class ForcedRecovery {
                 .thenCompose(_ -> map.edit(patience(), seen -> writeOff(seen, found)))
                 .thenCompose(marked -> announcer
                         .announce(marked)
-                        .thenCompose(_ ->
-                                Futures.each(left, group -> revive(group, found.last(), firstCommand(group, marked)))))
+                        .thenCompose(_ -> Futures.each(
+                                left,
+                                group -> revive(group, found.last().holders(group), firstCommand(group, marked)))))
                 .thenCompose(_ -> map.edit(patience(), this::withSurvivors));
     }
 
@@ -407,8 +427,8 @@ final class ForcedRecovery {
     }
 
     /** A group that was waiting only for another may elect a leader meanwhile, and that will do. */
-    private CompletableFuture<Void> revive(GroupEntry group, Diagnosis found, ByteString firstCommand) {
-        return replicas.recover(group.getId(), found.holders(group), firstCommand)
+    private CompletableFuture<Void> revive(GroupEntry group, List<String> holders, ByteString firstCommand) {
+        return replicas.recover(group.getId(), holders, firstCommand)
                 .thenAccept(server -> survivors.put(group.getId(), server))
                 .exceptionallyCompose(failure -> Diagnosis.firstHand(map.topology(), surveys)
                         .thenAccept(now -> {
