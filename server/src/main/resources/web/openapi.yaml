@@ -481,6 +481,30 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/keys:
+    post:
+      tags: [Cluster]
+      summary: Add a backup's key, unless its name is in use or it was revoked here
+      description: "`saved` is 1 if the cluster then has that key, and otherwise 0."
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RestoreKeyInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/gateways:
+    post:
+      tags: [Cluster]
+      summary: Add a backup's gateways that the cluster lacks, during a restore
+      description: One on each line, all or none. Those that ran in the backup are then paused, even if the cluster had them already, unless `may_run` is set.
+      parameters:
+        - {name: may_run, in: query, schema: {type: boolean}, description: "No other cluster can be reading their sensors. Those that ran in the backup are added running, or resumed if only a restore paused them."}
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/sensors:
     post:
       tags: [Cluster]
@@ -974,12 +998,11 @@ components:
         done: {type: array, items: {type: string}}
     RestoreBasis:
       type: object
-      required: [cluster, epoch, incomplete, revoked_keys, kinds_with_max_age]
+      required: [cluster, epoch, incomplete, kinds_with_max_age]
       properties:
         cluster: {type: string, description: "Its id; empty if a release without ids created it"}
         epoch: {type: integer, description: "Rises with each forced recovery"}
         incomplete: {type: boolean, description: "A restore or a recovery is unfinished, or sensors are known to be missing"}
-        revoked_keys: {type: array, items: {type: string}, description: "Their names and hashes"}
         kinds_with_max_age: {type: array, items: {type: string}, description: "Those whose max_age_s is not the default"}
     RestoreEndInput:
       type: object
@@ -991,6 +1014,13 @@ components:
       required: [missing]
       properties:
         missing: {type: array, items: {type: string}, description: "Lines about what is still missing; none if answers are complete again"}
+    RestoreKeyInput:
+      type: object
+      required: [name, queries_per_s, secret_hash]
+      properties:
+        name: {type: string}
+        queries_per_s: {type: number}
+        secret_hash: {type: string}
     RestoreInput:
       type: object
       required: [highest_seq]

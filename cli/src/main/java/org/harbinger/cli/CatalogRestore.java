@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.RestoreBasis;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.RawValue;
 
 /**
  * Restores everything but the sensors, and says what it left out. It undoes nothing that the operator did here: a cluster
@@ -214,7 +216,9 @@ final class CatalogRestore {
 
     private void restore(List<Gateway> gateways, boolean mayRun) {
         if (!gateways.isEmpty()) {
-            operator.restoreGateways(gateways, mayRun).join();
+            RawValue lines = new RawValue(new String(Json.lines(gateways), StandardCharsets.UTF_8));
+            operator.call("POST", "/v1/restores/current/gateways?may_run=" + mayRun, lines)
+                    .join();
         }
     }
 

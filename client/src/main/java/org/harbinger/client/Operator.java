@@ -76,12 +76,6 @@ public final class Operator {
         return send("POST", "/v1/restores/current/sensors", jsonLines, List.of(), BulkReport.class);
     }
 
-    /** Adds those of a backup's gateways that the cluster lacks, during a restore. openapi.yaml says which are then paused. */
-    public CompletableFuture<Void> restoreGateways(List<Gateway> saved, boolean mayRun) {
-        return send("POST", "/v1/restores/current/gateways?may_run=" + mayRun, Json.lines(saved), JsonNode.class)
-                .thenAccept(reply -> {});
-    }
-
     public CompletableFuture<SensorState> sensor(String id) {
         return call("GET", sensorPath(id), null, SensorState.class);
     }
