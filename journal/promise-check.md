@@ -7,7 +7,7 @@ record all that they send and get back while servers are killed, paused, cut off
 
 ## The runs
 
-Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 178. Those with `--load` had two. "Idle" is the mean share of a run's cores.
+Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 181. Those with `--load` had two. "Idle" is the mean share of a run's cores.
 The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,restore,mix:290`.
 
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Faults | Writes | Contacts | Broken |
@@ -34,14 +34,16 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 19 | 8676681f, with the fix for run 16 | 6306 | 3 | `each-rough,rough:200`, `--load 0.3` | 8 | **7%** | 66 | 2,363 | 14,420 | P36 (85) |
 | 20 | a08ae3a4 | 6307 | 5 | `shard-loss,restore,recovery` | 5 | 23% | 8 | 3,575 | 9,204 | P36 (1) |
 | 21, started by the author of some fixes | dc7a26bf | 6308 | 5 | `each-rough,mix:120,recovery,shard-loss,restore,mix:60` | 12 | 25% | 89 | 11,731 | 22,131 | P36 (313) |
+| 22 | 0816ab54 | 6401 | 5 | Default | 33 | 22% | 303 | 36,065 | 50,155 | **P8 (1)**, P36 (1,069), P54 (1) |
 
-**Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of the five promises.
+**Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
+**Run 22 listed sensors twice during a forced recovery,** in an answer that said it was incomplete. Guarantee 2 says "exactly once".
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
 So are runs 19 and 20, on the two sets of fixes that came after run 18. No run had both.
 
-Runs 8 to 13 are by a second independent check, and later ones by a third. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
+Runs 8 to 13 are by a second independent check, 14 to 21 by a third, and later ones by a fourth. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
 
 Two more were started. A trial of the new stages (c081d1c4, seed 1, three servers, `each-rough,export,rough:100,return`) shared crowded cores, and broke P29 (78), P36 (218) and P43 (8).
 One of seed 6203 on 7adc9066 was stopped after 9 s, before any fault, to wait for more fixes.
@@ -81,6 +83,7 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 19 | P3, P26, P34, P38, P39, P52 to P54, P58 to P64, P78 |
 | 20 | P3, P26, P34, P37 to P39, P52 to P54, P57 to P60, P78 |
 | 21 | P3, P26, P34, P38, P39, P52 to P54, P58 to P60, P78 |
+| 22 | P3, P34 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -88,7 +91,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
-| 1, 5, 9 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
+| 1, 5, 9, 22 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
 | 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
 | 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
 | 1, 2, 8 on | P36 | 872 and 4,356 reads went through a gateway that the sensor had left; later, 2 to 3% of all reads. | **Open, and deliberate.** A former gateway [cancels its arm](bug-old-gateway-arm-budget.md), and a cancel is a read. From run 8 on none was shown, none was a fourth try, and none followed one that was answered outside faults. |
@@ -109,8 +112,8 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **[A bug](bug-moved-arm-report-unpaid.md), fixed before run 13.** It needed no fault. A report went to the shard in which its sensor was armed, so after a move to another, no ledger paid for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. On 9600921f it was none of 8, and none of 23. |
 | 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bug-power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
 | 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **[A bug](bug-handover-beside-silent-member.md), fixed before run 18.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
-| 14, 15 | P52 | After a kill of all, 2 and 20 pages were not whole over 10 s after every server listened. | Most likely a lack of CPU: no core was idle, and run 15 had two for three servers. One of run 14's was a reset connection, which was not traced; a server resets one whose verified rows run out as they are sent. |
-| 14 | P77 | One sensor was read again after 4.96 s. | As in run 5: just after the start, with no core idle. |
+| 14, 15 | P52 | After a kill of all, 2 and 20 pages were not whole over 10 s after every server listened. | A lack of CPU: no core was idle, and run 15 had two for three servers. Started again on copies of its folders, with no load, they were whole 1.1 s after listening on six cores and 10.9 s on two (one try each). In run 14 one page came as the last shard got its leader. The other was a reset connection: a match on that page ran out 5 ms before the reset. A server leaves 20 ms between its last check and the write, and resets if it is held up for longer. |
+| 14 | P77 | One sensor was read again after 4.96 s. | A lack of CPU, just after the start. The first probe reached the sensor 1.6 s after its charge, from which a reading's age counts. The second charge came 6.5 s after the first, when that reading had verified nothing for 1.5 s. A sensor rests for 5.5 s, so any probe that is over 0.5 s late can break this check. |
 | 15 | P36 | Five of 2,912 cancels through a former gateway followed one that was answered. | **Open, and harmless to budgets.** In the four that were traced, the sensor was moved within a second of the first cancel, so its confirmation was probably lost. |
 | 15 | P36 | Five silent sensors were read 13 times through former gateways at which they never had `reports`. | As in run 2. |
 | 15 | P28 | One page of 134,973 was incomplete, which is within the 0.1%. | It came within a second of the cluster's turning healthy, with no core idle. |
@@ -119,6 +122,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **Open.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
 | 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **Open, not traced.** The cores were over half idle. |
 | 16 | P36 | Three of 3,771 cancels followed one that was answered. | Not traced; probably as in run 15. |
+| 22 | P8 | Of 148,358 searches, one city-wide listing had 12 sensors twice, and counted them twice. Every page said that it was incomplete. It began during `servers recover`, after the stuck shards had gone on and before they were reconciled. | **A bug.** A shard that goes on from a lagging replica still holds sensors that have since moved to another; ten of the twelve were in one bulk move just before the loss. Both shards answer as current and name no mover, so `Census` looks for no repeats. That is read from the record and the code. |
 
 ## What earlier checks saw once
 
@@ -157,7 +161,7 @@ On run 8's record it caught 126 of 133. The other seven had no material, five of
 
 ## Reviews of changed tests
 
-Each change was reviewed by a model that had not written it. Only `HeldUpLimitsTest` and the burn's first four were also run, the burn on seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
+Each change was reviewed by a model that had not written it. Only `HeldUpLimitsTest`, the driver's excuse for a stall and the burn's first four were also run, the burn on seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
 in a copy without the changes to removals and clocks. The rest were read.
 
 | Change | Verdict | How |
@@ -177,13 +181,19 @@ in a copy without the changes to removals and clocks. The rest were read.
 | `FailoverTest` pauses its server as the write arrives | As strict | It watches that one write. |
 | `SharedEndpointTest`, `DeviceRadioTest`, and `MessageIdsTest` for a case of `ObserveTest` | As strict, but for one case | As reviewed, none asserted that requests to another device leave a device's ids alone. |
 | `EveryRowCountsTest` expects a refusal of `#1 Mill St` | As strict | A row that is silently lost still fails it. |
-| The second that was added to the driver's repeated pauses | **Weaker**; mended | It excused every failed search and write in that second. From run 17 on it is gone, and only that server's 503 which says that it stalled is excused. The reviewer wrote this mend. |
+| The second that was added to the driver's repeated pauses | **Weaker**; mended | It excused every failed search and write in that second. From run 17 on it is gone, and only that server's 503 which says that it stalled is excused. The reviewer wrote this mend, and the next row reviews it. |
+| The driver's excuse for a 503 that says that its server stalled | As strict as the list | No promise says that every write succeeds, and P28 covers searches, none of which is excused. The write must still have `Retry-After` and undo nothing. It excused one write in runs 16 to 19 and 21. With that write changed to another server, text or status, to 1,001 ms after the fault, or to no `Retry-After`, the check failed each time. Its second counts from the fault's end, which is up to 0.6 s after the last pause: that much more than a server needs. The default plan has no such fault. |
 | `HeldUpLimitsTest` sets its 16,384 searches up again if one was answered early | As strict | It repeats only a set-up that failed, and asserts once. A limit that is too high or too low still fails it, as does a search that ends in an error. Only a machine on which every set-up fails for 300 s could fail it by luck. On two shared cores it passed 11 of 11 at its first try, in 3 to 8 s; five of those ran beside four busy loops. |
 | `SmallServer` repeats a request for a key after a 503 | As strict | No test asserted on that reply. |
 | The gateway's tests, from c081d1c4 to 902762ad | As strict | Cases were only added, but for those in the row on `SharedEndpointTest`. `MessageIdsTest.aFloodOfReadsTakesNoIdFromArmsOrFromAnotherDevice` has the case that was missing there. `DeviceRadioTest`'s helper keeps its 4 s and its assertions. |
 | The page's test waits for a function in place of a string | As strict | It asks the same. |
 | `MisdatedEvidenceTest.shouldLeaveAnUploadedModelAsItIs` | As strict on wrong ages; **gives up one true age** | A lone server cannot tell that case from one in which the age is wrong. The model's bytes must now stay too. |
 | `StoredOutOfServiceTest` lets a reading stand against an older word | **Weaker** as first written; mended | It also did so for a word of unknown age. On a real server and gateway, five docks that said "out of service" with no usable date were then matches at 0.9995; on 902762ad they were unchecked, and on 00dce6fa they are again. |
+| `ServiceOrderTest` leaves a quick return unchecked, where it expected a match | As strict on wrong answers; **gives up one match** | The old test was wrong: a repeat of one sample over slow radios gives the same entries, and there a match is false. The new one forbids both a match and a rejection, and asks for the device back with its next sample. |
+| `HistoryAndSampleTest` places its sensors with `notes_stays` | As strict | Servers set it on every such entry. The assertion is the same. |
+| `BackupFilesTest` has a proxy refuse the step that spends the budgets | As strict on gateways | The same step fails, and the assertion is the same. As reviewed, no test was left in which a server refuses a `highest_seq` of 2^52. |
+| `BackupTest` expects a damaged model to change nothing | Stricter | A restore that halts half-way is now in `InterruptedRestoreTest`. A cut file must still leave an unfinished restore unfinished. |
+| `WipedSurvivorTest` splits a helper | As strict | The steps and their order are the same. |
 
 ## Promises that the check never exercises, or barely
 
