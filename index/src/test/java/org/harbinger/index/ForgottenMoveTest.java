@@ -11,6 +11,8 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
@@ -32,7 +34,6 @@ class ForgottenMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "each move is measured from the last place", withExceptions = AssertionError.class)
     void shouldForgetAReadingThatSmallMovesHaveCarriedFar() {
         // Steps of 8.9 m, and 445 m in all.
         for (int step = 1; step <= 50; step++) {
@@ -40,6 +41,43 @@ class ForgottenMoveTest implements Radio {
         }
 
         assertThat(cluster.await(cluster.registry().get(BEFORE.id())).reading()).isNull();
+    }
+
+    @Test
+    void shouldKeepAReadingWhileItsPlaceOnlyJitters() {
+        for (int step = 1; step <= 20; step++) {
+            cluster.await(cluster.registry().put(at(BEFORE.lat() + step % 2 * 8e-5)));
+        }
+
+        assertThat(cluster.await(cluster.registry().get(BEFORE.id())).reading()).isNotNull();
+    }
+
+    @Test
+    void shouldMeasureSmallMovesFromWhereTheReadingWasTaken() {
+        Sensor nudged = at(BEFORE.lat() + 8e-5);
+        cluster.await(cluster.registry().put(nudged));
+        sampledMillis = cluster.sim.nowMillis() + 60_000;
+        read(nudged);
+
+        cluster.await(cluster.registry().put(at(BEFORE.lat() + 16e-5)));
+        assertThat(cluster.await(cluster.registry().get(BEFORE.id())).reading()).isNotNull();
+
+        Sensor strayed = at(BEFORE.lat() + 24e-5);
+        cluster.await(cluster.registry().put(strayed));
+        assertThat(read(strayed).reading()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"river-gauge, 51.5, true", "river-gauge, 52.5, false", "air-monitor, 51.5, false"})
+    void shouldTakeItAfterARemovalOnlyAsTheSameSensor(String kind, double lat, boolean taken) {
+        cluster.await(cluster.registry().delete(BEFORE.id()));
+        Sensor again = Sensor.of(BEFORE.id(), kind, "north", lat, -0.12);
+        cluster.await(cluster.registry().put(again));
+
+        assertThat(read(again).reading() != null).isEqualTo(taken);
+
+        sampledMillis = cluster.sim.nowMillis();
+        assertThat(read(again).reading()).isNotNull();
     }
 
     @Test
@@ -60,7 +98,6 @@ class ForgottenMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "a forced recovery drops the time of a move", withExceptions = AssertionError.class)
     void shouldTakeNoSampleFromBeforeAMoveAfterAForcedRecovery() {
         cluster.await(cluster.registry().put(MOVED));
         cluster.settle();

@@ -9,7 +9,6 @@ import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gauge takes a sample, is moved or becomes another kind, and goes on answering with that sample. */
 class StoredSampleAfterMoveTest implements Radio {
@@ -42,7 +41,6 @@ class StoredSampleAfterMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail("a tombstone does not keep the time of a move: journal/bug-history-follows-move.md")
     void shouldNotTakeItAfterADeletionEither() {
         cluster.radios = _ -> this;
         cluster.gateway("north").crash();

@@ -18,8 +18,8 @@ import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.AskTraces;
-import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
 import org.harbinger.index.shard.wire.Leaver;
@@ -28,12 +28,13 @@ import org.harbinger.index.shard.wire.Recover;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
+import org.harbinger.index.time.ServerClock;
 
 /**
  * Carries out {@link Verdict}s, each as one change with the first version of the recovery's epoch: places the sensor, takes
  * every other copy away, and then writes its row. Wherever that is cut short, the next run comes to the same end.
  */
-record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, Patience patience) {
+record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, ServerClock clock, Patience patience) {
     static final int MOST_AT_ONCE = 5_000;
 
     /** With the largest models, a batch still fits in one command. */
@@ -75,7 +76,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, P
     }
 
     private Command.Builder mend(List<Verdict> batch, Map<String, Registration> copies) {
-        Place.Builder place = Place.newBuilder();
+        Place.Builder place = Registrations.placing(clock);
         for (Verdict verdict : batch) {
             Registration copy = copies.get(verdict.row().getId());
             Registration.Builder sensor = verdict.fate() == Fate.FINISHED
@@ -87,6 +88,8 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, P
                         .getPlaceBuilder()
                         .setLat(copy.getLat())
                         .setLon(copy.getLon());
+            } else if (!sensor.hasCarried()) {
+                sensor.setCarried(Stays.leftBy(verdict.row().getTombstone()));
             }
             sensor.getCarriedBuilder().setLastSeq(Math.max(sensor.getCarried().getLastSeq(), seqAbove(verdict)));
             place.addRows(sensor.setId(verdict.row().getId()).setVersion(version()));
@@ -112,7 +115,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, P
                         ? Objects.requireNonNull(verdict.best()).version()
                         : version());
         if (verdict.fate() == Fate.REMOVED || verdict.fate() == Fate.MISSING) {
-            return row.setTombstone(Carried.newBuilder()
+            return row.setTombstone(Stays.leftBy(verdict.row().getTombstone())
                             .setLedgerLost(true)
                             .setLastSeq(seqAbove(verdict))
                             .setMissingEpoch(verdict.fate() == Fate.MISSING ? held.epoch() : 0))

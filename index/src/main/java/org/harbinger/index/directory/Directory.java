@@ -67,7 +67,7 @@ public final class Directory implements Registry {
         this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
-        this.reconciler = new Reconciler(host, partitions, shards, map);
+        this.reconciler = new Reconciler(host, clock, partitions, shards, map);
         new IntentSweeper(host, replicas, map, handover).start();
     }
 

@@ -19,6 +19,7 @@ import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -209,7 +210,7 @@ final class Handover {
                                         .toList(),
                                 row -> row.getIntent().getTarget(),
                                 batch -> {
-                                    Place.Builder place = Place.newBuilder().setAtMs(clock.wallMillis());
+                                    Place.Builder place = Registrations.placing(clock);
                                     batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
                                     return Command.newBuilder().setPlace(place);
                                 })
@@ -243,7 +244,7 @@ final class Handover {
         List<Row> tombstones = rows.stream()
                 .map(row -> {
                     Carried left = carried.getOrDefault(row.getId(), unknownPast());
-                    Carried.Builder tombstone = Carried.newBuilder()
+                    Carried.Builder tombstone = Stays.leftBy(left)
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
                             .setLedgerLost(left.getLedgerLost()
@@ -252,7 +253,7 @@ final class Handover {
                         tombstone.setReporting(left.getReporting().toBuilder().clearArm());
                     }
                     if (left.hasOpenCharge()) {
-                        tombstone.setOpenCharge(left.getOpenCharge());
+                        tombstone.setOpenCharge(left.getOpenCharge().toBuilder().setSuperseded(true));
                     }
                     return nameOf(row).setTombstone(tombstone).build();
                 })

@@ -21,6 +21,7 @@ import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.Repairs;
 import org.harbinger.index.shard.wire.AskTraces;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 
 /**
@@ -35,12 +36,14 @@ public final class Reconciler {
     private static final int MOST_LOOKS = 4;
 
     private final Host host;
+    private final ServerClock clock;
     private final DirectoryCalls directory;
     private final ShardCalls shards;
     private final MapCache map;
 
-    Reconciler(Host host, DirectoryCalls directory, ShardCalls shards, MapCache map) {
+    Reconciler(Host host, ServerClock clock, DirectoryCalls directory, ShardCalls shards, MapCache map) {
         this.host = host;
+        this.clock = clock;
         this.directory = directory;
         this.shards = shards;
         this.map = map;
@@ -135,7 +138,7 @@ public final class Reconciler {
                 return Futures.inSlices(
                                 wrong,
                                 Corrections.MOST_AT_ONCE,
-                                slice -> new Corrections(directory, shards, held, patience()).apply(slice))
+                                slice -> new Corrections(directory, shards, held, clock, patience()).apply(slice))
                         .thenCompose(_ -> settle(bucket, looksLeft - 1));
             });
         }

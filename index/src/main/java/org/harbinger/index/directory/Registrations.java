@@ -12,8 +12,10 @@ import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.SensorDetail;
+import org.harbinger.index.time.ServerClock;
 
 /** Turns sensors into what the directory and the shards store, and back. */
 final class Registrations {
@@ -39,6 +41,11 @@ final class Registrations {
                         .setAttributes(UnsafeByteOperations.unsafeWrap(
                                 Attributes.of(sensor.attributes()).packed())))
                 .build();
+    }
+
+    /** The start of a command that places sensors now. */
+    static Place.Builder placing(ServerClock clock) {
+        return Place.newBuilder().setAtMs(clock.wallMillis()).setNotesStays(true);
     }
 
     static Charges charges(Carried state) {

@@ -22,6 +22,7 @@ final class Footprint {
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + state.fences.heapBytes()
+                + state.stays.heapBytes()
                 + state.partings.heapBytes()
                 + state.contents.movers().size() * MOVER_BYTES
                 + (state.unanchored.size() + state.openCharges.size()) * WAITING_BYTES

@@ -37,7 +37,7 @@ public final class Readings {
      * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
      * since some replicas hold it in their snapshots.
      */
-    public static final int RULES = 4;
+    public static final int RULES = 5;
 
     /** From these rules on, any sample replaces a reading that has lost its date. */
     private static final int UNDATING_RULES = 2;
@@ -51,6 +51,9 @@ public final class Readings {
     /** From these on, a reading and a word that the sensor is out of service count in the order of their dates. */
     private static final int SERVICE_ORDER_RULES = 4;
 
+    /** From these on, a sensor is unchecked if a sample may be earlier or later than such a word. */
+    private static final int UNKNOWN_ORDER_RULES = 5;
+
     private Readings() {}
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
@@ -60,8 +63,10 @@ public final class Readings {
         long askedMillis = charge.getChargedAtMs();
         long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
         double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
+        state.stays.correct(slot, askedMillis);
         boolean news = fresh
                 || ((takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis))
+                        && !state.stays.rulesOut(slot, takenMillis)
                         && takenMillis > historyMillis(state, slot, close, askedMillis));
         if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
             state.forgetReadings(slot);
@@ -70,8 +75,11 @@ public final class Readings {
         }
         boolean overtaken = Double.isNaN(value)
                 ? isOutOfServiceBeforeReading(state, slot, close, askedMillis)
-                : !fresh && isSampleBeforeOutOfService(state, slot, close, takenMillis, askedMillis);
+                : !fresh && mayBeBeforeOutOfService(state, slot, close, takenMillis, askedMillis);
         if (overtaken) {
+            if (!Double.isNaN(value)) {
+                doubtWordUnlessLater(table, slot, close, takenMillis + SLOWEST_RADIO_MILLIS, askedMillis);
+            }
             contents.planner().onRepeat(slot, askedMillis);
             return;
         }
@@ -111,10 +119,11 @@ public final class Readings {
             }
             return false;
         }
-        if (isSampleBeforeOutOfService(state, slot, report, earliestMillis, heardMillis)) {
+        long madeMillis = madeMillis(report, heardMillis);
+        if (mayBeBeforeOutOfService(state, slot, report, earliestMillis, heardMillis)) {
+            doubtWordUnlessLater(table, slot, report, madeMillis, heardMillis);
             return false;
         }
-        long madeMillis = madeMillis(report, heardMillis);
         state.contents.planner().onReport(slot, value, madeMillis);
         state.armedOdds.test(slot, value, madeMillis, true);
         long afterMillis = isMisdated(state, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
@@ -152,15 +161,36 @@ public final class Readings {
                 && close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS;
     }
 
-    /** A word with no date is still later than the last reading, which a repeat may seem to follow by a radio's journey. */
-    private static boolean isSampleBeforeOutOfService(
+    /**
+     * A repeat of the last reading may seem to follow that by a radio's journey. A word that has lost its date, as in a
+     * restore, may be of any time until now.
+     */
+    private static boolean mayBeBeforeOutOfService(
             ShardState state, int slot, Close close, long takenMillis, long nowMillis) {
         SensorTable table = state.table;
         boolean repeats = takenMillis <= table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS
                 && !isMisdated(state, slot, close, nowMillis);
+        boolean dateLost = close.getRules() >= UNKNOWN_ORDER_RULES
+                && ServiceOdds.outOfServiceMillis(table, slot) == Long.MIN_VALUE;
         return close.getRules() >= SERVICE_ORDER_RULES
                 && table.has(slot, SensorTable.ANSWERED_OUT)
-                && (repeats || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
+                && (repeats || dateLost || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
+    }
+
+    /**
+     * A sample that was passed over may yet be later than the word. That then counts as one of unknown age, which rejects
+     * nothing, and which a sample from after it undoes.
+     */
+    private static void doubtWordUnlessLater(
+            SensorTable table, int slot, Close close, long latestSampleMillis, long nowMillis) {
+        long saidMillis = outOfServiceMillis(table, slot, close, nowMillis);
+        if (close.getRules() >= UNKNOWN_ORDER_RULES && saidMillis < latestSampleMillis) {
+            ServiceOdds.noteOutOfService(table, slot, undated(saidMillis == Long.MIN_VALUE ? nowMillis : saidMillis));
+        }
+    }
+
+    private static long undated(long arrivedMillis) {
+        return Math.max(1, arrivedMillis - UNDATED_WORD_MILLIS);
     }
 
     /** How late the sensor may have said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */
@@ -240,7 +270,7 @@ public final class Readings {
             if ((undated ? nowMillis : dateMillis) < outOfServiceMillis(state.table, slot, close, nowMillis)) {
                 dateMillis = ServiceOdds.outOfServiceMillis(state.table, slot);
             } else if (undated) {
-                dateMillis = Math.max(1, nowMillis - UNDATED_WORD_MILLIS);
+                dateMillis = undated(nowMillis);
             }
             ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : dateMillis);
         }

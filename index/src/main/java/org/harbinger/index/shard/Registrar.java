@@ -1,13 +1,11 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
-import org.harbinger.api.Area;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.core.geo.Shape;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
@@ -33,9 +31,6 @@ final class Registrar {
     private static final RowResult WRONG_SHARD = status(RowStatus.ROW_STATUS_WRONG_SHARD);
     private static final RowResult NOT_FOUND = status(RowStatus.ROW_STATUS_NOT_FOUND);
     private static final RowResult OUTDATED = status(RowStatus.ROW_STATUS_OUTDATED);
-
-    /** A place that changes by less was only measured again. */
-    private static final double SAME_PLACE_METERS = 10;
 
     private final ShardState state;
     private final SensorTable table;
@@ -72,9 +67,8 @@ final class Registrar {
     }
 
     List<RowResult> place(Place command) {
-        return published(command.getRowsList().stream()
-                .map(row -> place(row, command.getAtMs()))
-                .toList());
+        return published(
+                command.getRowsList().stream().map(row -> place(row, command)).toList());
     }
 
     List<RowResult> freeze(Freeze command) {
@@ -110,7 +104,7 @@ final class Registrar {
         return results;
     }
 
-    private RowResult place(Registration row, long atMillis) {
+    private RowResult place(Registration row, Place command) {
         Sensor sensor;
         try {
             sensor = state.sensorOf(row);
@@ -139,7 +133,7 @@ final class Registrar {
             return invalid(new IllegalArgumentException("it was registered for a kind that has been deleted"));
         }
         if (slot == SensorTable.NO_SLOT) {
-            arrive(row, atMillis);
+            arrive(row, command);
             spendIfShared(row);
             return OK;
         }
@@ -166,7 +160,7 @@ final class Registrar {
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
         } else {
-            moveWithin(slot, row, atMillis);
+            moveWithin(slot, row, command);
         }
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
@@ -174,7 +168,7 @@ final class Registrar {
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
         }
-        keepDateOfWord(table.slotOf(row.getId()), saidMillis, atMillis);
+        keepDateOfWord(table.slotOf(row.getId()), saidMillis, command.getAtMs());
         spendIfShared(row);
         return OK;
     }
@@ -204,7 +198,7 @@ final class Registrar {
         return version <= state.time.getVersionFloor();
     }
 
-    private void arrive(Registration row, long atMillis) {
+    private void arrive(Registration row, Place command) {
         state.partings.forget(row.getId());
         Registration.Builder arriving = row.toBuilder();
         if (row.getCarried().hasOpenCharge()) {
@@ -217,7 +211,7 @@ final class Registrar {
             state.owe(slot, row.getCarried().getDebtMs(), change);
         }
         if (row.hasCarried()) {
-            forgetIfElsewhere(slot, row.getCarried(), atMillis);
+            forgetIfElsewhere(slot, row.getCarried(), command);
         }
         // A first version, as from a backup, was nowhere before.
         if (row.hasCarried() && row.getVersion() > 1) {
@@ -225,12 +219,12 @@ final class Registrar {
         }
     }
 
-    private void moveWithin(int oldSlot, Registration row, long atMillis) {
+    private void moveWithin(int oldSlot, Registration row, Place command) {
         Carried carried = carried(oldSlot);
         state.retire(oldSlot, change);
         int slot = state.install(row.toBuilder().setCarried(carried).build(), change, table.sentTickMillis(oldSlot));
         table.setFullAtMillis(slot, table.fullAtMillis(oldSlot));
-        forgetIfElsewhere(slot, carried, atMillis);
+        forgetIfElsewhere(slot, carried, command);
     }
 
     private Carried carried(int slot) {
@@ -240,15 +234,18 @@ final class Registrar {
     }
 
     /** What a sensor said at another place, or as another kind, is no evidence here. Its budget and numbers carry on. */
-    private void forgetIfElsewhere(int slot, Carried carried, long atMillis) {
+    private void forgetIfElsewhere(int slot, Carried carried, Place command) {
         // An arm's reports go to the shard of the cell where it was sent.
         state.distrustArm(slot);
         table.setFlag(slot, SensorTable.UNARMABLE, false);
-        Point before = carried.getPlace();
-        Shape near = new Shape(new Area.Circle(before.getLat(), before.getLon(), SAME_PLACE_METERS));
+        Point place = point(table.lat(slot), table.lon(slot));
         boolean same = carried.hasPlace()
                 && carried.getKind().equals(state.kindSpec.getName())
-                && near.contains(table.lat(slot), table.lon(slot));
+                && Stays.isNear(carried.getPlace(), place)
+                && !Stays.strays(carried, place);
+        if (command.getNotesStays() && carried.hasPlace()) {
+            state.stays.placed(slot, carried, place, same, command.getAtMs());
+        }
         state.openCharges.computeIfPresent(
                 table.id(slot),
                 (_, open) -> open.toBuilder()
@@ -258,7 +255,7 @@ final class Registrar {
         if (!same && !carried.getModel().isEmpty()) {
             state.forgetReadings(slot);
             // Its device may still hold a sample from there, and only one later than this is taken.
-            table.setReading(slot, Double.NaN, 0, atMillis, 0);
+            table.setReading(slot, Double.NaN, 0, command.getAtMs(), 0);
             table.setMisses(slot, 0);
             table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
         }
@@ -340,6 +337,10 @@ final class Registrar {
         boolean moved = table.seq(slot) == 0 && table.takenAtMillis(slot) > 0;
         if (moved || (sparesUndated && Misdating.isUndated(state, slot))) {
             model = Habits.aloneUnlessReadAfter(state.contents.kind(), model, table.takenAtMillis(slot));
+        }
+        if (state.stays.has(slot)) {
+            model = Habits.aloneUnlessReadAfter(
+                    state.contents.kind(), model, state.stays.get(slot).getSinceMs());
         }
         state.contents.forecaster().uploadModel(slot, model);
         if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {

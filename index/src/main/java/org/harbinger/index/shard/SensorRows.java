@@ -24,6 +24,7 @@ record SensorRows(
         Map<String, OpenCharge> openCharges,
         Map<String, ShardState.Unanchored> unanchored,
         Arms arms,
+        Stays stays,
         IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
@@ -66,6 +67,9 @@ record SensorRows(
                     .setTakenAtMs(table.takenAtMillis(slot)));
         } else {
             carried.setMovedAtMs(table.takenAtMillis(slot));
+        }
+        if (stays.has(slot)) {
+            carried.setStay(stays.get(slot));
         }
         if (ArmRows.hasAnythingToStore(table, arms, slot)) {
             carried.setReporting(ArmRows.read(table, arms, slot));

@@ -56,6 +56,7 @@ public final class ShardState {
     final Fences fences = new Fences();
 
     final Partings partings = new Partings();
+    final Stays stays = new Stays();
 
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
@@ -204,6 +205,7 @@ public final class ShardState {
                 table.setReading(slot, Double.NaN, 0, carried.getMovedAtMs(), sentTickMillis);
             }
         }
+        stays.set(slot, carried.getStay());
         ArmRows.write(carried.getReporting(), table, arms, slot);
         followGateway(slot);
         contents.forecaster().add(slot);
@@ -261,6 +263,7 @@ public final class ShardState {
     /** Leaves a departure record in the slot. */
     void retire(int slot, long change) {
         table.remove(slot, change);
+        stays.forget(slot);
         contents.forecaster().remove(slot);
     }
 
@@ -300,6 +303,7 @@ public final class ShardState {
                 openCharges,
                 unanchored,
                 arms,
+                stays,
                 contents.forecaster()::exportModel);
     }
 
@@ -313,6 +317,7 @@ public final class ShardState {
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
                 arms.copy(),
+                stays.copy(),
                 contents.forecaster().captureModels());
     }
 }

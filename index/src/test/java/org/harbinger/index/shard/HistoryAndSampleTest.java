@@ -8,6 +8,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.History;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.ModelUpload;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
 class HistoryAndSampleTest {
@@ -113,7 +113,6 @@ class HistoryAndSampleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "forgetting a reading forgets the move too", withExceptions = AssertionError.class)
     void aLowerCapacityDoesNotMakeAHistoryFromBeforeAMoveEvidence() {
         ByteString model = ByteString.copyFrom(forecaster.exportModel(0));
         Registration.Builder moved =
@@ -122,11 +121,13 @@ class HistoryAndSampleTest {
         registrar.place(Place.newBuilder()
                 .addRows(moved.setVersion(2))
                 .setAtMs(END_MILLIS + 30_000)
+                .setNotesStays(true)
                 .build());
         answer(sample(0).setValue(90), END_MILLIS + 60_000);
         registrar.place(Place.newBuilder()
                 .addRows(moved.setVersion(3).setCapacity(25))
                 .setAtMs(END_MILLIS + 90_000)
+                .setNotesStays(true)
                 .build());
 
         registrar.upload(UploadModels.newBuilder()
@@ -135,6 +136,34 @@ class HistoryAndSampleTest {
                 .build());
 
         assertThat(forecaster.lastReadMillis(state.table.slotOf("s"))).isNotEqualTo(END_MILLIS);
+    }
+
+    @Test
+    void aMoveThatIsDatedInTheFutureRulesOutOnlySamplesFromBeforeTheNextRead() {
+        Registration.Builder moved =
+                Registration.newBuilder().setId("s").setGateway("g").setLat(0.1).setReadsPerHour(30);
+        new Registrar(state, 0)
+                .place(Place.newBuilder()
+                        .addRows(moved.setVersion(2))
+                        .setAtMs(END_MILLIS + 86_400_000)
+                        .setNotesStays(true)
+                        .build());
+        int slot = state.table.slotOf("s");
+
+        answer(sample(300_000), END_MILLIS + 60_000);
+        assertThat(state.table.seq(slot)).isZero();
+
+        answer(sample(30_000), END_MILLIS + 120_000);
+        assertThat(state.table.seq(slot)).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300000, false", "30000, true"})
+    void aWordThatItIsOutOfServiceRejectsItOnlyIfItIsLater(long ageMillis, boolean evidence) {
+        answer(sample(ageMillis).setEnding(Ending.ENDING_OUT_OF_SERVICE), END_MILLIS + 60_000);
+
+        assertThat(state.contents.search().evidence().ageMillis(0, END_MILLIS + 60_000))
+                .isEqualTo(evidence ? ageMillis : EvidenceAge.UNKNOWN_MILLIS);
     }
 
     private static Close.Builder sample(long ageMillis) {

@@ -39,6 +39,14 @@ class RebuiltStateTest {
     private ShardState steady;
     private long version;
     private long tickMillis;
+    private boolean currentRules;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldDoSoUnderTheCurrentRulesToo(long seed) {
+        currentRules = true;
+        shouldMatchAStateThatWasNeverRebuilt(seed);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -112,6 +120,9 @@ class RebuiltStateTest {
         }
         placed.put(id, row.setVersion(++version).build());
         command.getPlaceBuilder().addRows(row);
+        if (currentRules) {
+            command.getPlaceBuilder().setAtMs(1_800_000_000_000L + tickMillis).setNotesStays(true);
+        }
         return command.build();
     }
 
@@ -170,7 +181,7 @@ class RebuiltStateTest {
                 .setValue(random.nextInt(45))
                 .setAgeMs(random.nextInt(600_000))
                 .setHeldValue(random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
-                .setRules(random.nextInt(2));
+                .setRules(currentRules ? Readings.RULES : random.nextInt(2));
     }
 
     private static List<?> apply(ShardState state, Command command) {

@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
@@ -17,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock gives values and words that it is out of service, 30 s apart, and some are stored ones from earlier. */
 class ServiceOrderTest {
@@ -174,8 +174,7 @@ class ServiceOrderTest {
     }
 
     @Test
-    @ExpectedToFail("the word's date does not travel: journal/bug-word-loses-date-in-transit.md")
-    void aWordKeepsItsDateWhenItsSensorComesFromAnotherShard() {
+    void aWordStandsWhenItsSensorComesFromAnotherShard() {
         answer(Ending.ENDING_STALE_READING, 600_000);
         answer(Ending.ENDING_OUT_OF_SERVICE, 0);
         Leaver leaver = Leaver.newBuilder().setId("s").setVersion(2).build();
@@ -191,13 +190,63 @@ class ServiceOrderTest {
         assertThat(isOut()).isTrue();
     }
 
-    @Test
-    @ExpectedToFail("it cannot be told from a repeat of that reading: journal/bug-quick-return-stays-out.md")
-    void aSampleSecondsAfterTheWordAndTheReadingBeforeBringsItBack() {
+    @ParameterizedTest
+    @CsvSource({"recovery, false", "restore, false", "restore, true", "clock, false"})
+    void aWordThatHasLostItsDateStandsUntilASampleIsSurelyLater(String cause, boolean reported) {
+        answer(Ending.ENDING_STALE_READING, 600_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        if (cause.equals("clock")) {
+            Misdating.undate(state);
+        } else {
+            LostLedgers.distrustAll(state, 1 << 20, cause.equals("restore"));
+        }
+
+        say(reported, Ending.ENDING_STALE_READING, 300_000);
+        say(reported, Ending.ENDING_STALE_READING, 330_000);
+        assertThat(isOut()).isTrue();
+        assertThat(isRejected()).isFalse();
+
+        say(reported, Ending.ENDING_STALE_READING, 45_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    /**
+     * The dates are t, t + 3 s and t + 8 s. They fit a quick return. They also fit one sample at t + 8 s, a word at t + 9 s and a
+     * repeat of the sample, with radios that took 8, 6 and 0 s.
+     */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSampleSecondsAfterTheWordAndTheReadingBeforeLeavesItUnchecked(boolean reported) {
         answer(Ending.ENDING_STALE_READING, 60_000);
         answer(Ending.ENDING_OUT_OF_SERVICE, 87_000);
+        assertThat(isRejected()).isTrue();
 
-        answer(Ending.ENDING_STALE_READING, 112_000);
+        say(reported, Ending.ENDING_STALE_READING, 112_000);
+        assertThat(isOut()).isTrue();
+        assertThat(isRejected()).isFalse();
+
+        say(reported, Ending.ENDING_STALE_READING, 120_000);
+        assertThat(isOut()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSampleThatIsSurelyEarlierLeavesItRejected(boolean reported) {
+        answer(Ending.ENDING_STALE_READING, 60_000);
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+
+        say(reported, Ending.ENDING_STALE_READING, 120_000);
+
+        assertThat(isRejected()).isTrue();
+    }
+
+    @Test
+    void anOldEntryStillUndoesAWordThatHasLostItsDate() {
+        rules = 4;
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+        state.unvouch(0);
+
+        answer(Ending.ENDING_STALE_READING, 300_000);
 
         assertThat(isOut()).isFalse();
     }
@@ -221,6 +270,11 @@ class ServiceOrderTest {
 
     private boolean isOut() {
         return state.table.has(slot(), SensorTable.ANSWERED_OUT);
+    }
+
+    private boolean isRejected() {
+        EvidenceAge evidence = state.contents.search().evidence();
+        return isOut() && evidence.ageMillis(slot(), nowMillis) <= evidence.maxAgeMillis();
     }
 
     private void answer(Ending ending, long ageMillis) {
