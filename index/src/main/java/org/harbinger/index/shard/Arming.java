@@ -31,6 +31,9 @@ public final class Arming {
         ORPHANED
     }
 
+    /** From these {@linkplain Readings#RULES rules} on, a report from before a restore is not taken for a repeat. */
+    private static final int RESTORE_RULES = 5;
+
     private Arming() {}
 
     /** Notes what a sensor holds after a probe that may have reached it. Call it after any reading is learnt. */
@@ -88,6 +91,7 @@ public final class Arming {
         }
         // With no reading to compare it to, it might be older than one that a client has seen.
         if (table.seq(slot) == 0
+                || isFromBeforeRestore(state, report)
                 || !table.has(slot, SensorTable.REPORTING)
                 || !table.gatewayId(slot).equals(crossing.getGateway())
                 || report.getSeq() > table.lastSeq(slot) + Terms.MOST_REPORTS) {
@@ -108,6 +112,11 @@ public final class Arming {
             state.armedOdds.follow(slot);
         }
         return Fate.TAKEN;
+    }
+
+    /** A restore gives the last reading a higher number than any such report has, whether or not that was ever taken. */
+    private static boolean isFromBeforeRestore(ShardState state, Close report) {
+        return report.getRules() >= RESTORE_RULES && report.getSeq() < state.time.getSeqFloor();
     }
 
     /** Nobody knows how often an offender has transmitted, so its ledger counts as lost. */

@@ -13,6 +13,7 @@ import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.KindSpec;
@@ -22,6 +23,8 @@ import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One stock CoAP dock behind north, in entries of today and in those of a log that has no budgets in its charges. */
 class ArmBudgetsTest {
@@ -85,14 +88,41 @@ class ArmBudgetsTest {
         assertThat(state.arm(0).terms().gapMillis()).isEqualTo(1_300_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, true", "4, false"})
+    void aReportFromBeforeARestoreIsPaidForIfItsArmIsOverBudget(int rules, boolean paid) {
+        probe("north", ARM, 30);
+        long reportSeq = state.table.lastSeq(0) + 1;
+        place("north", 6);
+        LostLedgers.distrustAll(state, 1 << 20, true);
+        apply(Contacts.newBuilder().setSeenChange(state.table.change()));
+        tickMillis += 6 * 3_600_000;
+
+        apply(Contacts.newBuilder()
+                .addCrossings(Crossing.newBuilder()
+                        .setGateway("north")
+                        .setCell(state.table.cell(0))
+                        .setReport(Close.newBuilder()
+                                .setId("s")
+                                .setSeq(reportSeq)
+                                .setRules(rules)
+                                .setPaysForOldArm(true))));
+
+        assertThat(probeNow("north", CANCEL, 6)).isEqualTo(!paid);
+    }
+
     private void placeBehind(String gateway) {
+        place(gateway, 30);
+    }
+
+    private void place(String gateway, int budget) {
         new Registrar(state, 0)
                 .place(Place.newBuilder()
                         .addRows(Registration.newBuilder()
                                 .setId("s")
                                 .setVersion(++version)
                                 .setGateway(gateway)
-                                .setReadsPerHour(30)
+                                .setReadsPerHour(budget)
                                 .setReports(true))
                         .build());
     }
@@ -100,6 +130,10 @@ class ArmBudgetsTest {
     /** Whether the charge was allowed. The device confirms what it is sent. */
     private boolean probe(String gateway, ArmTerms terms, int budget) {
         tickMillis += 3_600_000;
+        return probeNow(gateway, terms, budget);
+    }
+
+    private boolean probeNow(String gateway, ArmTerms terms, int budget) {
         OpenCharge.Builder charge = OpenCharge.newBuilder()
                 .setGateway(gateway)
                 .setChargedAtMs(1_800_000_000_000L + tickMillis)
