@@ -75,7 +75,9 @@ public final class Readings {
         }
         boolean overtaken = Double.isNaN(value)
                 ? isOutOfServiceBeforeReading(state, slot, close, askedMillis)
-                : !fresh && mayBeBeforeOutOfService(state, slot, close, takenMillis, askedMillis);
+                : !fresh
+                        && (mayBeBeforeOutOfService(state, slot, close, takenMillis, askedMillis)
+                                || followsWordClosely(table, slot, close, takenMillis, askedMillis));
         if (overtaken) {
             if (!Double.isNaN(value)) {
                 doubtWordUnlessLater(table, slot, close, takenMillis + SLOWEST_RADIO_MILLIS, askedMillis);
@@ -175,6 +177,14 @@ public final class Readings {
         return close.getRules() >= SERVICE_ORDER_RULES
                 && table.has(slot, SensorTable.ANSWERED_OUT)
                 && (repeats || dateLost || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
+    }
+
+    /** The word's date may be early by a radio's journey too. */
+    private static boolean followsWordClosely(
+            SensorTable table, int slot, Close close, long takenMillis, long nowMillis) {
+        return close.getRules() >= UNKNOWN_ORDER_RULES
+                && table.has(slot, SensorTable.ANSWERED_OUT)
+                && takenMillis - SLOWEST_RADIO_MILLIS < outOfServiceMillis(table, slot, close, nowMillis);
     }
 
     /**

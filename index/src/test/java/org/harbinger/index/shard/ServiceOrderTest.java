@@ -240,6 +240,17 @@ class ServiceOrderTest {
         assertThat(isRejected()).isTrue();
     }
 
+    /** A word that took 6 s on the radio seems 4 s older than a sample from 2 s before it. */
+    @Test
+    void aNewSampleThatSeemsSecondsLaterThanTheWordLeavesItUnchecked() {
+        answer(Ending.ENDING_OUT_OF_SERVICE, 0);
+
+        answer(Ending.ENDING_STALE_READING, 26_000);
+
+        assertThat(isOut()).isTrue();
+        assertThat(isRejected()).isFalse();
+    }
+
     @Test
     void anOldEntryStillUndoesAWordThatHasLostItsDate() {
         rules = 4;
