@@ -93,6 +93,20 @@ class RegistryTest {
     }
 
     @Test
+    void shouldRefuseEachRepeatOfARowThatIsRefused() {
+        cluster.await(registry.put(DOCK));
+        ModelUpload unknown =
+                new ModelUpload("nobody", cluster.await(registry.get("dock")).model());
+
+        BulkResult result = cluster.await(registry.putModels(List.of(unknown, unknown, unknown)));
+
+        assertThat(result.unchanged()).isZero();
+        assertThat(result.refused())
+                .map(row -> tuple(row.index(), row.refusal().code()))
+                .containsExactly(tuple(0, Code.NOT_FOUND), tuple(1, Code.NOT_FOUND), tuple(2, Code.NOT_FOUND));
+    }
+
+    @Test
     void shouldListEachSensorInExactlyOneShare() {
         List<Sensor> sensors = cluster.register(40);
         for (int parts : new int[] {2, 3, 50}) {

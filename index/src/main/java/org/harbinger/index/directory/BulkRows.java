@@ -20,7 +20,10 @@ final class BulkRows<T> {
     private final List<T> accepted = new ArrayList<>();
     private final List<Integer> positions = new ArrayList<>();
     private final List<RefusedRow> refused = new ArrayList<>();
-    private int repeats;
+    private final List<Repeat> repeats = new ArrayList<>();
+
+    /** The row at a position equals an accepted one. */
+    private record Repeat(int position, int ofAccepted) {}
 
     /** What became of an accepted row: exactly one of the two. */
     record Outcome(@Nullable Saved saved, @Nullable Refusal refusal) {
@@ -43,17 +46,17 @@ final class BulkRows<T> {
     /** {@code check} throws a {@link Refusal} for an invalid row. */
     BulkRows(List<? extends T> rows, Function<T, String> idOf, Consumer<T> check) {
         requireBatch(rows.size());
-        Map<String, T> firstById = HashMap.newHashMap(rows.size());
+        Map<String, Integer> firstById = HashMap.newHashMap(rows.size());
         for (int position = 0; position < rows.size(); position++) {
             T row = rows.get(position);
             try {
                 check.accept(row);
-                T first = firstById.putIfAbsent(idOf.apply(row), row);
+                Integer first = firstById.putIfAbsent(idOf.apply(row), accepted.size());
                 if (first == null) {
                     accepted.add(row);
                     positions.add(position);
-                } else if (first.equals(row)) {
-                    repeats++;
+                } else if (accepted.get(first).equals(row)) {
+                    repeats.add(new Repeat(position, first));
                 } else {
                     throw new Refusal(
                             Refusal.Code.CONFLICT,
@@ -89,11 +92,19 @@ final class BulkRows<T> {
                 counts[outcome.saved().change().ordinal()]++;
             }
         }
+        for (Repeat repeat : repeats) {
+            Refusal refusal = outcomes.get(repeat.ofAccepted).refusal();
+            if (refusal != null) {
+                allRefused.add(new RefusedRow(repeat.position, refusal));
+            } else {
+                counts[Change.UNCHANGED.ordinal()]++;
+            }
+        }
         allRefused.sort(Comparator.comparingInt(RefusedRow::index));
         return new BulkResult(
                 counts[Change.CREATED.ordinal()],
                 counts[Change.UPDATED.ordinal()],
-                counts[Change.UNCHANGED.ordinal()] + repeats,
+                counts[Change.UNCHANGED.ordinal()],
                 allRefused);
     }
 
