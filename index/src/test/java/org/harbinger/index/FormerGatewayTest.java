@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -129,6 +131,28 @@ class FormerGatewayTest {
         moveSouth(-0.12);
 
         assertThatItIsArmedAgainWithFiveContactsKeptBack();
+    }
+
+    @Test
+    void shouldReadThroughTheNewGatewayWhileTheFormerIsAlwaysBusy() {
+        restart("north", new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                done.accept(new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty()));
+            }
+        });
+        moveSouth(-0.12);
+        driveFor(1_800);
+        assertThat(south.reads).isGreaterThan(4);
+
+        restart("north", northsRadio);
+        driveFor(600);
+        assertThat(north.arm.getEdgesList()).isEmpty();
     }
 
     private void assertThatItIsArmedAgainWithFiveContactsKeptBack() {

@@ -21,9 +21,9 @@ final class UnwantedArms {
 
     private static final int MOST_NEWS_AT_ONCE = 5_000;
 
-    /** Charges a probe that ends a slot's arm, if the ledger and that gateway allow. */
+    /** Charges a probe that ends a slot's arm, if the ledger and that gateway allow, and says whether it did. */
     interface Ender {
-        void end(int slot, GatewayLink through);
+        boolean end(int slot, GatewayLink through);
     }
 
     private final ShardState state;
@@ -34,6 +34,9 @@ final class UnwantedArms {
 
     private final BitSet dropped = new BitSet();
     private final BitSet due = new BitSet();
+    /** A former gateway gets one cancel a period. One that keeps refusing it would otherwise hold every probe of the sensor. */
+    private final BitSet tried = new BitSet();
+
     private long scannedChange = -1;
     private long droppedSinceMillis;
     private int newsLeft;
@@ -57,6 +60,7 @@ final class UnwantedArms {
         if (nowMillis - droppedSinceMillis >= DROP_PERIOD_MILLIS) {
             droppedSinceMillis = nowMillis;
             dropped.clear();
+            tried.clear();
         }
         due.clear();
         newsLeft = MOST_NEWS_AT_ONCE;
@@ -92,8 +96,9 @@ final class UnwantedArms {
                 || (sender.canArm()
                         && origin.failedTries() < ArmBudgets.MOST_TRIES
                         && table.misses(slot) < LeaderArms.MISSES_BEFORE_A_PLAIN_READ);
-        if (worthAProbe && sender.refusal(nowMillis, false) == null) {
-            ender.end(slot, sender);
+        if (worthAProbe && !tried.get(slot) && sender.refusal(nowMillis, false) == null) {
+            boolean charged = ender.end(slot, sender);
+            tried.set(slot, stray && charged);
             due.set(slot, stray);
         }
     }
