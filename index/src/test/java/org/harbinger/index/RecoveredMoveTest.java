@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.map.Topology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sensor moves between two shards while a replica of one is down. That shard then goes on from this replica. */
 class RecoveredMoveTest {
@@ -74,6 +79,38 @@ class RecoveredMoveTest {
         }
 
         assertThat(mostTimes).as("times in one complete listing").isLessThanOrEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10000", "false, 60", "true, 60"})
+    void shouldListNoSensorTwiceInAnIncompleteAnswerEither(boolean inACircle, int limit) {
+        cluster.await(cluster.registry().put(movedTo(inRecovered, inIntact)));
+        Query query = (inACircle ? TestCluster.nearby() : TestCluster.everything()).withLimit(limit);
+        List<CompletableFuture<List<String>>> listings = new ArrayList<>();
+
+        CompletableFuture<?> recovery = loseTheOthersAndRecover();
+        while (!recovery.isDone()) {
+            if (cluster.node(lagging).topology().isRecovering()) {
+                listings.add(list(query).exceptionally(failure -> {
+                    assertThat(failure).hasMessageContaining("expired");
+                    return List.of();
+                }));
+            }
+            cluster.sim.runFor(Duration.ofMillis(20));
+        }
+
+        assertThat(listings.stream().map(cluster::await))
+                .allSatisfy(ids -> assertThat(ids).doesNotHaveDuplicates())
+                .anySatisfy(ids -> assertThat(ids).hasSameSizeAs(sensors));
+    }
+
+    private CompletableFuture<List<String>> list(Query query) {
+        return cluster.startSearch(lagging, query)
+                .thenCompose(page -> page.nextCursor() == null
+                        ? CompletableFuture.completedFuture(TestCluster.ids(page))
+                        : list(query.withCursor(page.nextCursor()))
+                                .thenApply(rest -> Stream.concat(TestCluster.ids(page).stream(), rest.stream())
+                                        .toList()));
     }
 
     private static long timesListed(Answer answer, String id) {

@@ -200,10 +200,8 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                         && (isReplacement || shard.info.getSensors() == 0));
     }
 
-    /** Whether a group was forced, or has taken the place of one. */
     private static boolean isForced(Topology seen, GroupEntry group) {
-        return group.getId() >= Recoveries.groupFloor(recoveryIn(seen).getEpoch())
-                || isNoted(seen, forced -> forced.getGroup() == group.getId());
+        return Recoveries.isForced(group.getId(), seen);
     }
 
     private static boolean isNoted(Topology seen, Predicate<Forced> test) {

@@ -53,6 +53,13 @@ public final class Recoveries {
                 && (topology.hasKnownGroup(group) || group < groupFloor(topology.epoch()));
     }
 
+    /** Whether the last recovery has forced a group, or put it in the place of one. */
+    public static boolean isForced(long group, Topology topology) {
+        Recovery recovery = topology.cluster().getRepairs().getRecovery();
+        return group >= groupFloor(recovery.getEpoch())
+                || recovery.getGroupsList().stream().anyMatch(forced -> forced.getGroup() == group);
+    }
+
     /**
      * A floor above any number that can have followed {@code highestSeq}. The wall clock is in it for a history that this
      * map knows nothing of: that began earlier, and microseconds pass faster than readings are taken.

@@ -35,7 +35,7 @@ record ShardPart(
     enum Standing {
         /** It holds everything committed before the query began. */
         CURRENT,
-        /** From a sound replica that could not confirm that: all unchecked, and without readings. */
+        /** From a sound replica that could not confirm that: all unchecked, and without readings. Or from a shard that is being recovered. */
         UNCONFIRMED,
         /** No replica answered. */
         MISSING,
@@ -71,6 +71,22 @@ record ShardPart(
                 expectedMatches,
                 others,
                 left,
+                movers,
+                successors,
+                wants,
+                leader);
+    }
+
+    ShardPart unconfirmed() {
+        return new ShardPart(
+                Standing.UNCONFIRMED,
+                fromCell,
+                toCell,
+                change,
+                counts,
+                expectedMatches,
+                rows,
+                rowsLeft,
                 movers,
                 successors,
                 wants,
