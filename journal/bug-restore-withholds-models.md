@@ -4,11 +4,11 @@
 
 **Cause.** A model was given back only if the whole registration was equal. And a backup's blank model was stored as an upload, which kept a later one out.
 
-**Fix.** The kind, place and capacity must be equal, and nothing else. A blank model is left out. A sensor that got one from an earlier release still counts as having had an upload.
+**Fix.** The kind, place and capacity must be equal, and nothing else. A sensor with a blank model and no reading counts as having learnt nothing.
 
-**What failed first.** Nothing.
+**What failed first.** The first version left blank models out of a restore. The burn, seeds 20900001 and 20900006, then found model version 0 after an acknowledged upload. That version never landed.
 
-**Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix. `BackupTest` had counted blank models as restored, and now uploads real ones first.
+**Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix.
 
 **Checked.** Not yet.
 

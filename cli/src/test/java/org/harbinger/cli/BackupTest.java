@@ -15,11 +15,8 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.forecast.Fitter;
-import org.harbinger.core.forecast.History;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
-import org.harbinger.wire.Model;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,22 +46,6 @@ class BackupTest {
             old.operator.putSensors(SENSORS, false).join();
             old.operator.changeSettings(Map.of("dead_after_s", 77)).join();
             old.operator.call("PUT", "/v1/keys/app", Map.of("queries_per_s", 9)).join();
-            History history = History.ofSamples(new long[] {1_000}, new double[] {7});
-            List<Kind> kinds = old.operator.kinds().join();
-            for (Kind kind : kinds) {
-                List<Sensor> ofKind = SENSORS.stream()
-                        .filter(one -> one.kind().equals(kind.name()))
-                        .toList();
-                if (!ofKind.isEmpty()) {
-                    byte[] model = Fitter.train(kind, List.of(history), Fitter.Effort.QUICK, 1)
-                            .fitSensor(history);
-                    old.operator
-                            .putModels(ofKind.stream()
-                                    .map(one -> Model.of(one.id(), model))
-                                    .toList())
-                            .join();
-                }
-            }
             assertThat(BackupCommand.save(old.operator, file)).isEqualTo(SENSORS.size());
             assertThatThrownBy(() -> BackupCommand.save(old.operator, file)).hasMessageContaining("never replaces");
 

@@ -46,22 +46,11 @@ public record BackedUp(
         }
     }
 
-    /**
-     * This, or only its registration if its kind has been put again with another family since. A blank model is left out,
-     * since it would pass for an upload, and keep a later backup's out.
-     */
+    /** This, or only its registration if its kind has been put again with another family since. */
     BackedUp asOf(Kind kind) {
-        if (model.isEmpty()) {
-            return this;
-        }
-        byte[] bytes = model.toByteArray();
-        if (Forecaster.familyOf(bytes) != kind.family()) {
-            return new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
-        }
-        return Habits.isBlank(kind, bytes)
-                ? new BackedUp(
-                        sensor, reading, misses, answeredOutOfService, ByteString.EMPTY, modelOutdated, liabilities)
-                : this;
+        return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
+                ? this
+                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
     }
 
     /** Whether its model holds for the sensor as that is registered now. */

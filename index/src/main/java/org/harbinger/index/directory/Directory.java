@@ -19,6 +19,7 @@ import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
@@ -237,23 +238,43 @@ public final class Directory implements Registry {
             Map<String, BackedUp> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
                 if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
-                        && !rows.get(i).model().isEmpty()) {
+                        && !isBlank(rows.get(i).sensor(), rows.get(i).model(), topology)) {
                     present.put(rows.get(i).sensor().id(), rows.get(i));
                 }
             }
-            return registered(List.copyOf(present.keySet()), false, patience)
+            return unlearnt(List.copyOf(present.keySet()), topology, patience)
                     .thenCompose(found -> models.put(
                             found.stream()
-                                    .filter(now -> now.modelVersion() == 0 && now.reading() == null)
-                                    .flatMap(now -> Stream.ofNullable(
-                                                    present.get(now.sensor().id()))
-                                            .filter(row -> row.modelFits(now.sensor())))
+                                    .flatMap(now -> Stream.ofNullable(present.get(now.id()))
+                                            .filter(row -> row.modelFits(now)))
                                     .map(row ->
                                             new ModelUpload(row.sensor().id(), row.modelAlone(kindOf(row, topology))))
                                     .toList(),
                             patience))
                     .thenApply(_ -> saved);
         });
+    }
+
+    /** Those with no reading and no upload. A blank model counts as none, since an earlier backup may have brought it. */
+    private CompletableFuture<List<Sensor>> unlearnt(List<String> ids, Topology topology, Patience patience) {
+        return registered(ids, false, patience)
+                .thenCompose(found -> registered(
+                        found.stream()
+                                .filter(now -> now.reading() == null)
+                                .map(now -> now.sensor().id())
+                                .toList(),
+                        true,
+                        patience))
+                .thenApply(unread -> unread.stream()
+                        .filter(now -> now.reading() == null
+                                && (now.modelVersion() == 0 || isBlank(now.sensor(), now.model(), topology)))
+                        .map(Registered::sensor)
+                        .toList());
+    }
+
+    private static boolean isBlank(Sensor sensor, ByteString model, Topology topology) {
+        Kind kind = topology.kind(sensor.kind());
+        return model.isEmpty() || (kind != null && Habits.isBlank(kind, model.toByteArray()));
     }
 
     /** Keeps writers with an older map from adding sensors to a kind, and says whether it has none. */
