@@ -5,7 +5,7 @@ import java.util.Comparator;
 /**
  * The process that goes by a server's name. Servers hear only one for each name, or two would vote from one seat.
  *
- * @param folder the random id of its data folder; 0 if that is not known
+ * @param folder the random id of its data folder, which is even only if the folder is from 0.1.0; 0 if it is not known
  * @param tenure 0 at first, and higher each time that the name passes to another folder or address
  */
 public record Holder(String server, String address, long folder, long tenure) {
@@ -24,6 +24,11 @@ public record Holder(String server, String address, long folder, long tenure) {
     /** Every server ranks two claims alike. A process that has never been given the name displaces only hearsay. */
     public boolean outranks(Holder other) {
         return tenure > other.tenure || (tenure > 0 && RANK.compare(this, other) > 0);
+    }
+
+    /** Whether its folder was in use before folders had ids, so that the map may know it by none. */
+    public boolean predatesIds() {
+        return folder % 2 == 0;
     }
 
     public Holder withTenure(long newTenure) {

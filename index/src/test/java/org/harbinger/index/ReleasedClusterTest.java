@@ -9,9 +9,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
 import org.harbinger.index.map.Server;
+import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
+import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -76,6 +80,52 @@ class ReleasedClusterTest {
         assertThat(boxes.getFirst().status().problems()).isEmpty();
         assertThat(boxes.getFirst().node.topology().serverNames()).containsExactly("s1", "s2");
         assertThat(boxes.getLast().node.topology().gateway("north")).isNotNull();
+    }
+
+    @Test
+    void shouldKeepAReleasedFolderOfARemovedServerOutUntilItIsEmptied() throws IOException {
+        List<Site.Box> boxes = unpack();
+        Site.Box removed = boxes.getLast();
+        SimDisk.Image released = removed.machine.disk().copy();
+        site.add("s4");
+        site.boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        removed.machine.crash();
+        site.runSeconds(90);
+        IndexNode other = boxes.getFirst().node;
+        site.await(other.admin().removeServer(removed.name));
+        removed.machine.disk().restore(released);
+
+        for (int starts = 0; starts < 2; starts++) {
+            removed.start(Site.seedsOf(boxes));
+            site.runSeconds(40);
+            assertThat(other.topology().serverNames()).containsExactly("s1", "s2", "s4");
+        }
+
+        removed.machine.crash();
+        removed.machine.disk().wipe();
+        removed.start(Site.seedsOf(boxes));
+        site.runSeconds(40);
+        assertWhole(site.boxes);
+    }
+
+    /** A released recovery turned the map back, and left the groups that it forgot on the lost servers. */
+    @Test
+    void shouldGiveANewGroupNoIdThatAForgottenOneMayHave() throws IOException {
+        List<Site.Box> boxes = unpack();
+        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        IndexNode node = boxes.getFirst().node;
+        long highest = node.topology().groups().stream()
+                .mapToLong(GroupEntry::getId)
+                .max()
+                .orElseThrow();
+
+        site.await(node.admin().putKind(new Kind("new-kind", "", Family.COUNT, 0, 10)));
+
+        assertThat(node.topology().shardAt("new-kind", 0).group()).isGreaterThan(highest + 100_000);
+        site.runSeconds(20);
+        assertWhole(boxes);
     }
 
     private static void assertWhole(List<Site.Box> boxes) {

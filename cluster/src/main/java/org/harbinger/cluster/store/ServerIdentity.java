@@ -51,12 +51,18 @@ public final class ServerIdentity {
         ServerFile stored = found == null ? ServerFile.getDefaultInstance() : found;
         this.host = host;
         this.config = config;
-        this.folder = stored.getFolder() == 0 ? random.nextLong() | 1 : stored.getFolder();
+        this.folder = stored.getFolder() == 0 ? newFolderId(found != null, random) : stored.getFolder();
         this.cluster = stored.getCluster();
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
         this.epochIsKnown = found != null;
         stored.getAddressesList().forEach(entry -> holders.put(entry.getServer(), holder(entry)));
+    }
+
+    /** Never 0. See {@link Holder#predatesIds}. */
+    private static long newFolderId(boolean wasInUse, RandomGenerator random) {
+        long odd = random.nextLong() | 1;
+        return wasInUse ? (odd | 2) - 1 : odd;
     }
 
     /** Claims an empty folder, or checks a used one. Throws, changing nothing, if it belongs to someone else. */
