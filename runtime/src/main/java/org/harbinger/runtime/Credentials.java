@@ -7,7 +7,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.Locale;
 import java.util.concurrent.Executors;
@@ -145,6 +147,7 @@ public final class Credentials {
         require(!trust.isRevoked(certificate), "is revoked; get another from `harbinger credentials issue`");
         require(!holder.keys().isEmpty(), "holds no usable private key");
         PrivateKey key = holder.keys().getFirst();
+        require(isKeyOf(certificate, key), "holds a private key that is not its certificate's");
         SslContext listening = SslContextBuilder.forServer(key, certificate)
                 .trustManager(trust.authorities())
                 .clientAuth(ClientAuth.REQUIRE)
@@ -157,6 +160,18 @@ public final class Credentials {
                 .protocols(PROTOCOL)
                 .build();
         return new Loaded(texts, trust, identity, listening, dialling);
+    }
+
+    private static boolean isKeyOf(X509Certificate certificate, PrivateKey key) {
+        try {
+            Signature signature = Signature.getInstance("SHA256withECDSA");
+            signature.initSign(key);
+            byte[] ofNothing = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(ofNothing);
+        } catch (GeneralSecurityException unusable) {
+            return false;
+        }
     }
 
     private void require(boolean holds, String otherwise) throws IOException {

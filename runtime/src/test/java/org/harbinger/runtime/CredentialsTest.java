@@ -48,6 +48,25 @@ class CredentialsTest {
     }
 
     @Test
+    void aCertificateWithAnothersKeyIsNeitherLoadedNorTakenUp() throws IOException {
+        Credentials running = Credentials.load(folder, Role.SERVER);
+        String secret = running.secret();
+        String key = "-----BEGIN PRIVATE KEY-----";
+        String own = Files.readString(folder.resolve("server.pem"));
+        String other = Files.readString(folder.resolve("gateway.pem"));
+        Files.writeString(
+                folder.resolve("server.pem"), own.substring(0, own.indexOf(key)) + other.substring(other.indexOf(key)));
+
+        running.reload();
+        running.reload();
+
+        assertThat(running.secret()).isEqualTo(secret);
+        assertThatIOException()
+                .isThrownBy(() -> Credentials.load(folder, Role.SERVER))
+                .withMessageContaining("not its certificate's");
+    }
+
+    @Test
     void filesOfTwoClustersDoNotMix() throws IOException {
         Credentials.create(folder.resolve("other"));
         Files.copy(folder.resolve("other/ca.pem"), folder.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
