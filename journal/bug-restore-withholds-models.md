@@ -6,7 +6,7 @@
 
 **Fix.** The kind, place and capacity must be equal, and nothing else. A sensor with a blank model and no reading counts as having learnt nothing.
 
-**What failed first.** The first version left blank models out of a restore. The burn, seeds 20900001 and 20900006, then found model version 0 after an acknowledged upload. That version never landed.
+**What failed first.** The first version left blank models out of a restore. The burn, seeds 20900001 and 20900006, then found model version 0 after an acknowledged upload.
 
 **Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix.
 
