@@ -3,6 +3,7 @@ package org.harbinger.client;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,8 +55,14 @@ public final class Operator {
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
         this.headers = token.isEmpty()
-                ? Map.of("user-agent", Release.USER_AGENT)
-                : Map.of("user-agent", Release.USER_AGENT, "authorization", "Bearer " + token);
+                ? Map.of("user-agent", Release.USER_AGENT, "accept-encoding", "gzip")
+                : Map.of(
+                        "user-agent",
+                        Release.USER_AGENT,
+                        "accept-encoding",
+                        "gzip",
+                        "authorization",
+                        "Bearer " + token);
     }
 
     /** Registers, changes or moves a sensor. */
@@ -234,7 +241,7 @@ public final class Operator {
                         }
                         return new Line.Message(method, target, headers, body);
                     },
-                    target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS,
+                    target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS + uploadNanos(body),
                     (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
                     reply -> true,
                     null);
@@ -257,6 +264,11 @@ public final class Operator {
     private static <R> CompletableFuture<R> givingUp(CompletableFuture<?> call, CompletableFuture<R> derived) {
         derived.whenComplete((value, cause) -> call.cancel(false));
         return derived;
+    }
+
+    /** A second for each 25 kB, up to the minute that a server gives a request to arrive. */
+    private static long uploadNanos(byte[] body) {
+        return TimeUnit.SECONDS.toNanos(Math.min(60, body.length / 25_000));
     }
 
     /** These have a body, and change nothing. */

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
@@ -29,6 +30,7 @@ final class VirtualTransport implements Transport {
     long replyMillis = 1;
     LongSupplier otherReplyMillis = () -> 1;
     int hangUps;
+    Map<String, String> lastHeaders = Map.of();
     boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
@@ -54,6 +56,7 @@ final class VirtualTransport implements Transport {
         return (message, listener) -> {
             searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;
             targets.add(message.target());
+            lastHeaders = message.headers();
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();

@@ -1,0 +1,16 @@
+# Import, export and backup failed over a slow link
+
+**How it showed.** A tester, with three real servers behind a link of 2 Mbit/s, imported, exported and backed up 40,000 sensors. All six runs failed with "no server answered in time". Nothing was lost.
+
+**Cause.** Four calls of 10,000 rows are under way at once, and each had 35 s, transfer included. The operator's client never asked for gzip.
+
+**Fix.** It asks for gzip. And a call has a second more for each 25 kB that it sends, up to the minute that a server allows a request.
+
+**What failed first.** The first attempt passed.
+
+**Test.** Both tests of `SlowLinkTest` fail without the fix. In one run of the tester's script the import took 59 s, the export 5 s and the backup 8 s.
+
+**Checked.** Not yet.
+
+**Cost.** Servers compress the operator's long replies; what that costs on a fast link was not measured. A large write to a server that hangs fails after up to 95 s, and not 35.
+There is still a least rate, since the four calls must arrive in about a minute, and since learnt models may not compress well. Neither was measured.
