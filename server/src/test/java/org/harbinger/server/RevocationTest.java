@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -27,6 +28,7 @@ import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.admin.Admin;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Settings;
@@ -99,6 +101,40 @@ class RevocationTest {
         } while (status == 503); // This machine may stall too.
 
         assertThat(status).isEqualTo(401);
+    }
+
+    @Test
+    void shouldNotAnswer401ToABulkWriteThatHasSavedRows() throws IOException {
+        AtomicBoolean replaced = new AtomicBoolean();
+        Registry interrupted = overriding(Registry.class, node.registry(), (method, result) -> {
+            if (method.equals("putAll") && result instanceof CompletableFuture<?> saving && !replaced.get()) {
+                saving.join();
+                replaceToken();
+                replaced.set(true);
+            }
+            return result;
+        });
+        IndexNode held =
+                overriding(IndexNode.class, node, (method, result) -> method.equals("registry") ? interrupted : result);
+        // Long lines fill a batch with few rows.
+        String rows = IntStream.range(0, 30)
+                .mapToObj(n -> "{\"id\":\"b" + n + "\",\"kind\":\"parking-bay\",\"gateway\":\"g\",\"lat\":1,\"lon\":1}"
+                        + " ".repeat(200_000))
+                .collect(Collectors.joining("\n"));
+
+        try (ApiServer api = new ApiServer(host, held, standIn, Origins.NONE)) {
+            int to = listen(api);
+            HttpResponse<String> reply;
+            do {
+                replaced.set(false);
+                reply = send(to, "POST", "/v1/sensors", rows, "Authorization", "Bearer " + token)
+                        .join();
+            } while (reply.statusCode() == 503
+                    && !reply.body().contains("may have been saved")); // This machine may stall too.
+
+            assertThat(reply.statusCode()).as(reply.body()).isEqualTo(503);
+            assertThat(replaced).isTrue();
+        }
     }
 
     @Test
