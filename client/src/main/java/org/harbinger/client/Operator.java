@@ -42,7 +42,7 @@ public final class Operator {
 
     private static final String RECOVERIES = "/v1/recoveries";
     private static final String OVERTAKEN =
-            "its server did not confirm it, and a repeat could undo a later write; repeat it if it is still wanted";
+            "it was held up, and sending it now could undo a later write; repeat it if it is still wanted";
 
     private final Supplier<ClientLane> lanes;
     private final WriteOrder order;
@@ -235,10 +235,10 @@ public final class Operator {
             ApiRequest<T> request = new ApiRequest<>(
                     method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
                     waitMillis -> {
-                        boolean repeat = tries.getAndIncrement() > 0;
-                        if (givenUp.getAsBoolean() || (repeat && order.isOvertaken(things, beganNanos))) {
+                        if (givenUp.getAsBoolean() || order.isOvertaken(things, beganNanos)) {
                             throw new Refusal(Refusal.Code.UNAVAILABLE, OVERTAKEN);
                         }
+                        tries.incrementAndGet();
                         return new Line.Message(method, target, headers, body);
                     },
                     target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS + uploadNanos(body),

@@ -14,6 +14,7 @@ import org.harbinger.wire.Model;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first write lies in a stalled server for 5 s, and then gets a 503. Every other is answered at once. */
 class GivenUpWriteTest {
@@ -75,6 +76,20 @@ class GivenUpWriteTest {
         world.runMillis(40_000);
 
         assertThat(writesSent()).isEqualTo(3);
+        assertThat(first.exceptionNow()).hasMessageContaining("could undo a later write");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 5_000})
+    void oneThatWaitedForAHealthCheckDoesNotFollowALaterWrite(long checkMillis) {
+        world.status = _ -> 200;
+        world.otherReplyMillis = () -> world.targets.size() == 1 ? checkMillis : 1;
+        CompletableFuture<?> first = start(operator -> operator.deleteSensor("1"));
+
+        assertThat(start(operator -> operator.deleteSensor("1"))).isCompleted();
+        world.runMillis(40_000);
+
+        assertThat(writesSent()).isOne();
         assertThat(first.exceptionNow()).hasMessageContaining("could undo a later write");
     }
 
