@@ -11,9 +11,16 @@
 **Test.** `HistoryAndSampleTest.aHistoryIsEvidenceOnlyIfItEndsAfterAMoveOfKnownTime` fails without the fix. The tester's script leaves its 3 docks unchecked on a real server.
 
 **Checked.** On real servers, a tester imported a history from before a move for 45 docks, after edits, a second move, a restart, or a split and a killed server. All stayed unchecked, and 3 that had not moved matched. But 6 of 6 matched on it if they had been read at the new place, and a lower capacity had then made that reading impossible.
-What it found is open, and no fix has been tried. `HistoryAndSampleTest.aLowerCapacityDoesNotMakeAHistoryFromBeforeAMoveEvidence` is expected to fail.
 
-**What is left.** The tester also deleted moved docks and registered them again. They are then new sensors, and 9 of 9 took their stored sample from the old place, and matched. No fix was tried: a tombstone would have to keep the place and the time of the move.
-`StoredSampleAfterMoveTest.shouldNotTakeItAfterADeletionEither` is expected to fail.
+The tester also deleted moved docks and registered them again. They were then new sensors, and 9 of 9 took their stored sample from the old place, and matched.
 
-**Cost.** After a wrong place or kind is corrected, importing the history again leaves the sensor unchecked until it is read.
+**The second fix.** The time of a move is [state of its own](stays.md), so forgetting a reading leaves it. A tombstone keeps it, with the place and the kind, and to register the id elsewhere or as another kind counts as a move.
+
+`HistoryAndSampleTest.aLowerCapacityDoesNotMakeAHistoryFromBeforeAMoveEvidence` and `StoredSampleAfterMoveTest.shouldNotTakeItAfterADeletionEither` were expected failures, and pass; the first now sets the new field in its entries.
+`ForgottenMoveTest.shouldTakeItAfterARemovalOnlyAsTheSameSensor` fails without the fix too. Both of the tester's scripts leave their 3 docks unchecked on a real server.
+
+**The second fix, checked.** Not yet.
+
+**What is left.** A tombstone of 0.1.0 has no place, nor has that of a sensor which a forced recovery removed or found missing. Such an id starts as a new sensor.
+
+**Cost.** After a wrong place or kind is corrected, also by removing the sensor, importing the history again leaves it unchecked until it is read. A tombstone grows by about 25 bytes and its kind's name.

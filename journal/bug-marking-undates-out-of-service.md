@@ -14,6 +14,6 @@ A word of unknown age is stored as exactly ten years older than its arrival. No 
 
 **Checked.** On real servers, a tester had 75 docks say that they were out of service, with or without a date, and then offer an older sample. Between the two came nothing, a mark, a lower capacity, new attributes, another gateway, a move of 3 m, a restart, or a split and a killed server. None matched (one of them was not read the last time), and 6 of 6 with a later sample did.
 
-**What is left.** The date is still [lost in transit](bug-word-loses-date-in-transit.md).
+**In transit.** The date is still lost there, and [the safe one is taken](bug-word-loses-date-in-transit.md).
 
 **Cost.** After a word of unknown age, a device is unchecked until it has a sample from after that word came, even if an earlier, dated word would have rejected it.

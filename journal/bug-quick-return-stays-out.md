@@ -1,12 +1,20 @@
-# A device that is back in service within seconds stays rejected until its next sample
-
-**Open.**
+# A device that was back in service within seconds stayed rejected until its next sample
 
 **How it showed.** A tester, on real servers, had docks give stored samples dated t and t + 8 s, and between them an "out of service" dated t + 3 s. All 9 stayed rejected. With t + 15 s they matched.
 
-**Cause.** A sample's date can be early by a radio's journey, which may take 10 s. So one that seems under 10 s later than the last reading [is taken for a repeat of it](bug-older-answer-undoes-out-of-service.md), and undoes no word.
-A fresh reading, or any later sample, brings the device back.
+**Cause.** A sample's date can be early by a radio's journey, which may take 10 s. So one that seems under 10 s later than the last reading [is taken for a repeat of it](bug-older-answer-undoes-out-of-service.md), and the word went on rejecting the dock.
 
-**What was tried.** No fix was. Going by the dates alone would let a true repeat make a match of a device that is out of service. A sample with another value is no repeat, and could be let through, but the tester's had the same.
+**Fix.** The dates cannot settle it. One sample at t + 8 s, a word at t + 9 s and a repeat of the sample give the same log entries, with radios that take 8, 6 and 0 s. There a match would be wrong.
+So where a sample or a report may be on either side of the word, the device is **unchecked**, and not back: the word counts as one of unknown age. A fresh reading or a surely later sample brings it back. Older log entries apply as before.
 
-**Test.** `ServiceOrderTest.aSampleSecondsAfterTheWordAndTheReadingBeforeBringsItBack` is expected to fail.
+**Its twin.** An independent check read from the code that the word's date can be early too, so a new sample from just before it could seem later, and match. One that seems under 10 s later than the word now leaves the device unchecked as well.
+
+**What failed first.** The first attempt passed.
+
+**Test.** In `ServiceOrderTest`, `aSampleSecondsAfterTheWordAndTheReadingBeforeLeavesItUnchecked` and `aNewSampleThatSeemsSecondsLaterThanTheWordLeavesItUnchecked` fail without their fixes.
+The first replaces the expected failure, which demanded a match. An independent check reviewed that, and found the old test wrong and the new one as strict on wrong answers.
+On a real server, before the twin's fix, the tester's script left its 3 docks unchecked, and its 3 controls matched.
+
+**Checked.** Not yet.
+
+**Cost.** A device whose sample is within 10 s of its word is unchecked, where it was rejected or a match, and rightly so if the radio was quick.

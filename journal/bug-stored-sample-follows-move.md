@@ -17,8 +17,14 @@ The tester's script leaves all 5 gauges unchecked. Its control needed a pause of
 **Checked.** A tester moved docks on three real servers, which then gave a sample from before the move. All 24 stayed unchecked, also after a second move, a change of kind and five other edits, and 3 of 3 with a later sample matched.
 But a history from before the move, imported after it, made 9 of 9 match at the new place, and so did the old sample in 9 of 9 that were deleted and registered again. On folders of 0.1.0 and 902762ad, a move after the upgrade held in 6 of 6 docks, and one from before it in none of 6.
 
-**What is left.** A backup does not hold the time, and a forced recovery drops it. If one of those comes between a move and the device's next sample, within the hour, the old sample is taken.
-And each move is measured from the last place, so many moves of under 10 m carry a reading any distance. Both were read from the code, and no fix was tried.
-`ForgottenMoveTest` shows them, in three cases that are expected to fail: after a restore and after a forced recovery the old sample is the gauge's reading 111 km away, and 50 moves of 8.9 m keep a reading.
+**The second fix.** Reading the code showed three more ways. A backup did not hold the time, a forced recovery dropped it, and each move was measured from the last place, so many of under 10 m carried a reading any distance.
+The time is now [state of its own](stays.md), which no forgetting of a reading touches. A backup has it as `moved_at`. Small moves are measured from where the last reading was taken, or else from where the first of them began.
 
-**Cost.** A sensor whose place is corrected by over 10 m is unchecked until its device samples again. Two more fields.
+`ForgottenMoveTest`'s three cases were expected failures, and pass; its restore now hands over the new field. Its other cases show that a place which only jitters keeps its reading. `BackupFilesTest.theTimeOfAMoveGoesThroughABackup` takes the field through a real file.
+
+**The second fix, checked.** Not yet.
+
+**What is left.** By reading: a sample from between two small moves may be from up to 20 m away, and a restore begins the count of 10 m again.
+Nothing knows of a move that 0.1.0 made, or that came after the backup. A sensor that is registered already when it is restored keeps what that cluster knows of it.
+
+**Cost.** A sensor whose place is corrected by over 10 m is unchecked until its device samples again. A sensor that has ever moved counts for 130 bytes more of heap. The servers' protocol is 6.

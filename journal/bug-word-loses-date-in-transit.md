@@ -1,12 +1,19 @@
-# A restored sensor's "out of service" is undone by an older sample
-
-**Open.**
+# A restored sensor's "out of service" was undone by an older sample
 
 **How it showed.** A tester, on a real server, restored a backup of 3 docks that had said they were out of service. Each then gave a stored sample from before its word, and became a match.
-A move of under 10 m into another shard does the same, as the test shows. By the code, so can a forced recovery, or a correction of a misdated clock.
+A move of under 10 m into another shard did the same, and so did a forced recovery, a restore into the sensor's own cluster, and the correction of a wrong clock.
 
-**Cause.** Neither a backup nor `Carried` holds the word's date. Without it, the word stands only against a repeat of the last reading.
+**Cause.** Each of those loses the word's date. Without it, the word stood only against a repeat of the last reading.
 
-**What was tried.** The date now [survives edits](bug-marking-undates-out-of-service.md) within a shard. Carrying it further was not tried, for lack of time: it needs a field in `Carried` and one in the backup's format.
+**Fix.** A word with no date may be of any time until now. So the first stored sample that meets it is passed over, and the word counts as [one of unknown age](bug-marking-undates-out-of-service.md) that has just arrived.
+The sensor is unchecked until it gives a fresh reading, or a sample from after that moment. Older log entries apply as before.
 
-**Test.** `ServiceOrderTest.aWordKeepsItsDateWhenItsSensorComesFromAnotherShard` is expected to fail.
+Carrying the date would need a field on each of five paths, and would not help older backups or a wrong clock.
+
+**What failed first.** The first attempt passed.
+
+**Test.** In `ServiceOrderTest`, `aWordStandsWhenItsSensorComesFromAnotherShard` (the former expected failure, renamed) and `aWordThatHasLostItsDateStandsUntilASampleIsSurelyLater` fail without the fix. The tester's script leaves its 3 restored docks unchecked on a real server.
+
+**Checked.** Not yet.
+
+**Cost.** After one of those events, a device that is back in service and gives only stored samples is unchecked for one more sample.

@@ -1,0 +1,16 @@
+# An "out of service" from before an uploaded history still rejected its sensor
+
+**How it showed.** A tester saw it once, in 3 of 3 sensors, and left it as a lead. A test then showed it.
+
+**Cause.** A word was ordered against readings, but not against a history.
+
+**Fix.** A history that goes on after the word contradicts it, but has only values, and a feed may log those for a dock that is closed. So neither is evidence: the sensor is unchecked until it has a later word or a reading.
+Searches decide that as they run, so it holds whichever came first, and no log entry changed.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `HistoryAndSampleTest.aWordThatItIsOutOfServiceRejectsItOnlyIfItIsLater` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** Importing a history that covers a closed dock makes it unchecked, where it was rejected.
