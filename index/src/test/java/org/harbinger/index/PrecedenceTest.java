@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
@@ -17,6 +18,7 @@ import org.harbinger.index.map.ApiKey;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes that wait on a server, with nobody hanging up. */
@@ -47,6 +49,28 @@ class PrecedenceTest {
         cluster.runSeconds(2);
         slow.resume();
         assertThat(cluster.await(later)).isTrue();
+    }
+
+    /** Three writes arrive 30 ms apart, and are carried out last first. Only the first and the last are not simultaneous. */
+    @ParameterizedTest
+    @CsvSource({"s4, false", "s3, false", "s4, true", "s3, true"})
+    void shouldNotUndoAWriteByWayOfOneBetween(String lastServer, boolean toTheMap) {
+        cluster.settle();
+        List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
+        for (String server : List.of("s4", "s4", lastServer)) {
+            IndexNode node = cluster.node(server);
+            RequestArrival arrival = new RequestArrival(cluster.clock(server), 0, 0, null);
+            int number = writes.size() + 1;
+            writes.add(() -> arrival.during(() -> toTheMap
+                    ? node.admin().putKey(new ApiKey("app", "secret", number))
+                    : node.registry().put(DOCK.withAttributes(Map.of("n", "" + number)))));
+            cluster.sim.runFor(Duration.ofMillis(30));
+        }
+
+        cluster.await(writes.get(2).get());
+        cluster.await(writes.get(1).get());
+
+        assertThat(cluster.refusal(writes.get(0).get())).hasMessageContaining("arrived later");
     }
 
     @Test

@@ -152,7 +152,7 @@ public final class DirectoryMachine implements StateMachine {
             return false;
         }
         Row.Builder next = row.toBuilder().setEpoch(epoch);
-        if (command.hasStamp()) {
+        if (command.hasStamp() && !asked.getKeepsLastWrite()) {
             next.setLastWrite(command.getStamp());
         }
         return put(asked.hasIntent() ? next.setIntent(asked.getIntent()) : next);

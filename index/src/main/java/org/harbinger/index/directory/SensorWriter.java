@@ -106,12 +106,18 @@ final class SensorWriter {
         }
     }
 
-    /** The map that allows a write, and the stamps on its rows that are of later ones. */
-    private record Standing(Topology topology, Set<WriteStamp> later) {
+    /** The map that allows a write, and how the stamps on its rows stand to it. */
+    private record Standing(Topology topology, Precedence.Order order) {
         void requireNoLaterWrite(Row row) {
-            if (later.contains(row.getLastWrite())) {
+            if (order.later().contains(row.getLastWrite())) {
                 throw Precedence.overtaken("sensor " + row.getId());
             }
+        }
+
+        Row asAsked(Row row) {
+            return order.kept().contains(row.getLastWrite())
+                    ? row.toBuilder().setKeepsLastWrite(true).build()
+                    : row;
         }
     }
 
@@ -195,7 +201,7 @@ final class SensorWriter {
     CompletableFuture<Set<String>> stamp(List<Found> found, Patience patience) {
         return standing(found, patience).thenCompose(standing -> {
             found.forEach(one -> standing.requireNoLaterWrite(one.row()));
-            return carryOut(found.stream().map(Found::row).toList(), standing.topology, patience);
+            return carryOut(found.stream().map(Found::row).toList(), standing, patience);
         });
     }
 
@@ -223,7 +229,7 @@ final class SensorWriter {
             }
         }
         return shareGateways(writes, topology, patience)
-                .thenCompose(_ -> carryOut(writes, topology, patience))
+                .thenCompose(_ -> carryOut(writes, standing, patience))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
@@ -248,9 +254,9 @@ final class SensorWriter {
         List<WriteStamp> stamps =
                 found.stream().map(one -> one.row().getLastWrite()).toList();
         return precedence
-                .later(patience.arrival(), stamps)
-                .thenCompose(later ->
-                        mapFor(patience).thenApplyAsync(topology -> new Standing(topology, later), background));
+                .order(patience.arrival(), stamps)
+                .thenCompose(order ->
+                        mapFor(patience).thenApplyAsync(topology -> new Standing(topology, order), background));
     }
 
     /** The map that a write goes by. A token is judged by the current one, and replacing it fences all that are older. */
@@ -265,11 +271,13 @@ final class SensorWriter {
     }
 
     /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */
-    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Topology topology, Patience patience) {
+    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Standing standing, Patience patience) {
+        Topology topology = standing.topology;
         Handover.requireNoRecovery(topology);
         patience.requireStillWanted();
         WriteStamp stamp = precedence.stampOf(patience.arrival());
-        return directory.intend(rows, stamp, topology, patience).thenCompose(applied -> {
+        List<Row> asked = rows.stream().map(standing::asAsked).toList();
+        return directory.intend(asked, stamp, topology, patience).thenCompose(applied -> {
             List<Row> intents = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {

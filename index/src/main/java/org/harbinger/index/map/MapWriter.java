@@ -3,7 +3,6 @@ package org.harbinger.index.map;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.index.calls.Patience;
@@ -55,23 +54,26 @@ public record MapWriter(MapCache map, Precedence precedence) {
                 patience.arrival().requireToken(seen.operatorTokenHash());
             }
             return precedence
-                    .later(
+                    .order(
                             patience.arrival(),
                             edit.things.stream().map(seen::lastWrite).toList())
-                    .thenCompose(later -> map.write(seen, entries(seen, edit, later, patience)));
+                    .thenCompose(order -> map.write(seen, entries(seen, edit, order, patience)));
         }));
     }
 
-    private List<Entry> entries(Topology seen, Edit edit, Set<WriteStamp> later, Patience patience) {
+    private List<Entry> entries(Topology seen, Edit edit, Precedence.Order order, Patience patience) {
         patience.requireStillWanted();
         WriteStamp own = precedence.stampOf(patience.arrival());
         List<Entry> entries = new ArrayList<>(edit.entries);
         for (String thing : edit.things) {
-            if (later.contains(seen.lastWrite(thing))) {
+            WriteStamp last = seen.lastWrite(thing);
+            if (order.later().contains(last)) {
                 throw Precedence.overtaken(thing);
             }
             entries.add(Entry.newBuilder()
-                    .setLastWrite(LastWrite.newBuilder().setThing(thing).setStamp(own))
+                    .setLastWrite(LastWrite.newBuilder()
+                            .setThing(thing)
+                            .setStamp(order.kept().contains(last) ? last : own))
                     .build());
         }
         if (!entries.isEmpty() && !edit.things.contains(TOKEN)) {
