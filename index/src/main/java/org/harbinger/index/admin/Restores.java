@@ -47,13 +47,9 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
 
     /** A silent server may still be answering searches, so the shards are closed to its older map. */
     private CompletableFuture<Void> announceStart(Topology begun) {
-        Command.Builder closing = Command.newBuilder()
-                .setDistrust(
-                        Distrust.newBuilder().setMapVersion(begun.version()).setCautious(true));
         return announcer
                 .announceToAll(begun)
-                .exceptionallyCompose(_ -> Futures.discard(
-                        Futures.each(begun.kinds(), kind -> shards.submitToAll(kind.name(), closing, patience()))));
+                .exceptionallyCompose(_ -> new ShardNotices(announcer, shards).closeToOlderMaps(begun, patience()));
     }
 
     CompletableFuture<Void> distrustAll(long highestSeq) {

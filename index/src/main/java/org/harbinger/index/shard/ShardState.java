@@ -49,7 +49,7 @@ public final class ShardState {
 
     Contents contents;
     final SensorTable table;
-    final KindSpec kindSpec;
+    KindSpec kindSpec;
     final NarrowColumn modelVersions;
     final Map<String, OpenCharge> openCharges = new LinkedHashMap<>();
     final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
