@@ -1,0 +1,15 @@
+# A restore dropped the readings of a built-in kind whose range had been widened
+
+**How it showed.** A tester, on real servers and with no fault, restored 40 gauges that read about 1,200 m into a cluster whose `river-gauge` still ended at 900. The restore widened the kind and exited with 0, but in 6 of 9 tries no gauge had its reading. Running it again did not mend that.
+
+**Cause.** The sensors were placed in the second before the shard logged the new range, and it forgot their readings as impossible.
+
+**Fix.** A change to a kind is [committed in its shards](bug-shard-goes-by-old-map.md) before it is acknowledged.
+
+**What failed first.** The first attempt passed.
+
+**Test.** `MapChangeInShardsTest.shouldRestoreAReadingThatOnlyAWidenedKindAllows` fails without the fix.
+
+**Checked.** Not yet.
+
+**Cost.** That of the other fix.
