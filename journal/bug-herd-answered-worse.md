@@ -14,7 +14,14 @@ missed and false over its allowance:
 | After | 1.35 | 0.74 | 2.09 | 1.63 | 1.42 |
 | More contacts | 7% | 3% | 11% | 16% | 15% |
 
-**Still open.** Four of the five fail. No reading corrects a herd's own estimate of errors, and its allowance is one or two docks in an answer. We did not try to add that correction.
+**Still open.** Four of the five fail. No reading corrects a herd's own estimate of errors, and its allowance is one or two docks in an answer.
+
+That correction was then built: each reading's surprise was also booked to the herd, by the herd's share of the demand for that sensor. It made four of the five worse, and was not kept. Each seed ran once, on later code than above:
+
+| Seed | 7 | 10 | 11 | 12 | 13 |
+|---|--:|--:|--:|--:|--:|
+| Without | 1.18 | 0.53 | 2.21 | 1.91 | 1.27 |
+| With | 1.27 | 0.36 | 2.63 | 2.03 | 1.32 |
 
 **Test.** `SavingTest.aGreatHerdBuysNoMoreThanASmallOneAndLeavesNoSensorBlind` is unchanged, and fails without the fix. `aHerdIsAnsweredAsWellAsByAPollerInAnotherTownToo` has seed 13, and is expected to fail.
 

@@ -50,3 +50,6 @@ With readings that differ by 10% within seconds, some thirty times what their hi
 
 We tried allowing a moved sensor a jitter of 2% of its move, with timing taught only by readings that span half of it. That left 7. But it made ordinary storms worse: over four seeds of `storm-fifth`, rivers' missed matches went from 0.55% to 0.77%, and their calibration from 0.015 to 0.025, which failed its gate on seed 13. It was not kept.
 Refusing to smooth a course whose first step is most of it left 46.
+
+A later attempt changed only the share of a move that a reading must span to teach timing. Of 600 such storms, in the six cases of `SecondReadingsTest`, 9 were lost at 0.3, and 3 at 0.5 or 0.7.
+At 0.5, over seeds 13 and 21 to 23 of `storm-fifth`, each run once, rivers took 3.6% more contacts, and their missed, false and unchecked shares went from 0.65%, 0.41% and 0.46% to 0.68%, 0.48% and 0.54%. It cures nothing outright, so it was not kept either.

@@ -14,4 +14,6 @@ Each version ran with its own lab, whose checker is stricter now. That runs on o
 
 - Which fixes take the 18%. No profile was made.
 - The one query of 720,924 that failed at 12,000 a second, with no fault. The plain client does not retry, and the run kept no cause.
-- Why answers after a cut are incomplete for 4.6 to 5.1 s of its 6. The cut-off server still hears apps, and its patience is now 3.5 s, which may be the cause. 0.1.0 took 1.2 s in two runs of three.
+- Why answers after a cut are incomplete for 4.6 to 5.1 s of its 6. 0.1.0 took 1.2 s in two runs of three.
+  In the simulation, on three seeds, only the cut-off server answered incomplete after the first 0.9 s, as it must. It did so within 0.3 s in a first cut, and in two seeds took 3.6 s in a second, 20 s later. The scenario's cut comes 20 s after a pause.
+  So the client probably learns 3.3 s later that it should go elsewhere. That breaks no promise, and nothing was changed; the trial was not run again.

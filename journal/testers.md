@@ -10,10 +10,6 @@ None is a find: each was read from the code, or seen once.
 
 | Where | Lead |
 |---|---|
-| Searches | With two of five servers paused amid moves, incomplete counts of 12,000 sensors were 327 to 4,352 too high. That fits stale copies inside `missing`. |
-| | A slow leader kept its groups for 12 s while a follower was also paused or restarted. |
-| | Two paged listings amid paused servers had 47 sensors at old places, perhaps since their new shard was not current either. A lead passed between live servers 3.9 s into a pause. |
-| | A former gateway that always answers `BUSY`, while its status shows room, may keep a sensor unread. |
 | Recovery | A forced recovery may put a replacement shard on one server while the others are draining or full. |
 | Readings | A stored "out of service" that is older than an uploaded history still rejects: 3 of 3 sensors, in one run. |
 | Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
@@ -26,6 +22,9 @@ None is a find: each was read from the code, or seen once.
 
 | Lead | Why not |
 |---|---|
+| With two of five servers paused amid moves, incomplete counts were too high, and paged listings had sensors at old places. | A simulation of 30 seeds moved 400 sensors past a cut-off server, and then paused two others. Counts were up to 216 too high, and up to 124 rows at old places. No id came twice, and each such row had both its places inside `missing`, as the manual allows. In 27 seeds `missing` covered every sensor, so only three put that to the test. |
+| A slow leader kept its groups for 12 s while a follower was also paused or restarted. | By reading: it takes both followers to replace a leader that is still heard. That is two faults in one group, and P29 covers one. |
+| A lead passed between live servers 3.9 s into a pause. | Not repeated. By reading: a handover that is asked for waits for a silent member, but one by a leader that cannot store does not, nor does an election. No page of that run was incomplete. |
 | `kinds put` resets what it does not name. | Both releases document that, and `kinds change` keeps the rest. |
 | `Survey` keeps its witnesses after a later `Doubt`. | By reading: they are named only once a recovery is ruled out, and none can then write off a server that answers. |
 | An unusable CoAP report leaves a sensor surer than silence does. | By reading: the arm ends, and the sensor has its plain forecast until it is tried again. |
