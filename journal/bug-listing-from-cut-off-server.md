@@ -5,7 +5,7 @@
 **Cause.** A cursor over more than eight shards only names its pins. The server sent them to two others, and gave out the name without hearing that they had arrived.
 A cut-off server still answers: whole until its leases run out, and incomplete after that.
 
-**Fix.** The name is given once another keeper has confirmed the pins. If none has in 100 ms, the cursor carries them itself, up to 4,000 bytes, which is some 130 shards. A whole page that needs more waits 2 s, and then gets a 503, so that the app asks another server for the same page.
+**Fix.** The name is given once the other keepers have confirmed the pins. If they have not in 100 ms, the cursor carries them itself, up to 4,000 bytes, which is some 130 shards. A whole page that needs more waits 2 s for one of them, and then gets a 503, so that the app asks another server for the same page.
 A cursor may now hold twice as many pins as its kind has shards; [more](bug-edited-cursors-expire-others.md) are still refused.
 
 | Option | Why not |
@@ -13,10 +13,11 @@ A cursor may now hold twice as many pins as its kind has shards; [more](bug-edit
 | Always carry the pins | Cursors of kilobytes on every long listing, and there is still a limit. |
 | A 503 whenever no keeper confirms | A server without a majority could no longer list what it knows. |
 
-**Test.** `ListingFromCutOffServerTest`. Without the fix, its first case got the check's 503. The second takes a cursor with 5 kB of movers to the cut-off server. Both passed on six more seeds.
+**Test.** `ListingFromCutOffServerTest`. Without the fix, its first case got the check's 503. The second takes a cursor with 5 kB of movers to the cut-off server. Both passed on six more seeds, before the change below.
 
-**Checked.** Not yet.
+**Checked.** A tester cut off one of five real servers, and all 9 listings went on everywhere. With two cut off together, 9 of 36 got the 503: one confirmation was then enough, and came from the partner.
+Now all keepers must confirm, if a long cursor can stand in. `alsoIfAnotherKeeperIsCutOffWithIt` failed before that.
 
-**Left.** A listing that is incomplete from the start, and too large for such a cursor, still depends on the server that began it.
+**Left.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole.
 
-**Cost.** One round trip for each page of such a listing, and 100 ms on a cut-off server.
+**Cost.** One round trip for each page of such a listing, and 100 ms and a long cursor while a keeper is silent.

@@ -56,11 +56,11 @@ final class PinStore {
         rpc.register(Service.FIND_PINS.number(), (_, hash) -> CompletableFuture.completedFuture(get(hash)));
     }
 
-    /** {@code isSafe} is false if there are other keepers, and none has said in time that it has the pins. */
+    /** {@code isSafe} is whether enough of the other keepers, if there are any, have said in time that they have the pins. */
     record Receipt(KeptPins name, boolean isSafe) {}
 
     /** Has this server keep some pins, and the first of {@code others}. Completes on {@code loop}, where it must be called. */
-    CompletableFuture<Receipt> keep(Pins pins, List<String> others, Duration patience, Loop loop) {
+    CompletableFuture<Receipt> keep(Pins pins, List<String> others, boolean oneWillDo, Duration patience, Loop loop) {
         ByteString encoded = pins.toByteString();
         List<String> keepers = Stream.concat(Stream.of(rpc.self()), others.stream())
                 .distinct()
@@ -74,8 +74,15 @@ final class PinStore {
         Futures.each(
                         keepers.subList(1, keepers.size()),
                         keeper -> rpc.call(keeper, Service.KEEP_PINS.number(), encoded, patience)
-                                .handleAsync((_, failure) -> failure == null && safe.complete(true), loop))
-                .thenAccept(replies -> safe.complete(replies.isEmpty()));
+                                .handleAsync(
+                                        (_, failure) -> {
+                                            if (failure == null && oneWillDo) {
+                                                safe.complete(true);
+                                            }
+                                            return failure == null;
+                                        },
+                                        loop))
+                .thenAccept(confirmed -> safe.complete(!confirmed.contains(false)));
         return safe.thenApply(isSafe -> new Receipt(name, isSafe));
     }
 

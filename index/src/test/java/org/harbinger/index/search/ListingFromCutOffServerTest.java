@@ -40,6 +40,23 @@ class ListingFromCutOffServerTest {
     }
 
     @Test
+    void alsoIfAnotherKeeperIsCutOffWithIt() {
+        settleUnderLeases(600);
+        Query query = PAGED.withArea(new Area.Box(-1, 51, 1, 51.549));
+        for (String server : List.of("s0", "s2")) {
+            cluster.sim.network().cut(cluster.machine(server), cluster.machine("s1"));
+        }
+        cluster.runSeconds(3);
+        Answer first = cluster.search("s0", query);
+
+        cluster.sim.network().heal();
+        cluster.sim.network().isolate(cluster.machine("s0"));
+        cluster.sim.network().isolate(cluster.machine("s2"));
+
+        assertThat(listedFrom(first, query)).hasSize(first.counts().inScope()).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aWholePageWithMoreMoversThanAnyCursorHoldsIsRefused() {
         settleUnderLeases(180);
         Query query = PAGED.withLimit(10);
