@@ -4,15 +4,16 @@
 
 **Cause.** The server rightly gave the old write a 503, and the client sent it to the next server, where it was new. Nothing passed the end of the app's future on to the call.
 
-**Fix.** Ending a future that `Operator` returned hangs up and ends the call. And a client sends no write, neither again nor after a health check, once it has begun another to the same thing, over 40 ms later; the old one fails with `UNAVAILABLE`. That covers the rows of `putSensors`, `putModels` and `putGateways`, but not those of a bulk path that is reached through `call`.
+**Fix.** Ending a future that `Operator` returned hangs up and ends the call. And a client sends no write, neither again nor after a health check, once it has sent another to the same thing that was begun over 40 ms later; the old one fails with `UNAVAILABLE`. That covers the rows of `putSensors`, `putModels` and `putGateways`, but not those of a bulk path that is reached through `call`.
 
 Never repeating after a 503 would be simpler, but one stall of a server would then fail an import or a restore.
 A call that its app still waits for is repeated past another client's write. The two calls overlap, so either may come last.
 
 **What failed first.** The first fix checked only repeats. A tester showed on real servers that a write which had waited for a paused server's health check then went to another as its first try, and undid 7 later writes.
+The second held a write back once a later one was begun. With no fault and a round trip of 100 ms, the tester then saw the first of two writes fail, 6 times of 6.
 
-**Test.** 15 cases of `GivenUpWriteTest` fail without the first fix, and two more without the second. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one.
+**Test.** 15 cases of `GivenUpWriteTest` fail without the first fix, two more without the second, and one without the third. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one.
 
 **Checked.** Not yet.
 
-**Cost.** An app that overlaps its writes to one thing can get `UNAVAILABLE` for the earlier during a failover, or if its health check takes over 40 ms. A write that is timed out no longer goes on in the background. The client keeps the id of each row that is under way; speed was not measured.
+**Cost.** An app that overlaps its writes to one thing can get `UNAVAILABLE` for the earlier during a failover, or if the later leaves while the earlier waits for its health check. A write that is timed out no longer goes on in the background. The client keeps the id of each row that is under way; speed was not measured.

@@ -235,7 +235,7 @@ public final class Operator {
             ApiRequest<T> request = new ApiRequest<>(
                     method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
                     waitMillis -> {
-                        if (givenUp.getAsBoolean() || order.isOvertaken(things, beganNanos)) {
+                        if (givenUp.getAsBoolean() || !order.leave(things, beganNanos)) {
                             throw new Refusal(Refusal.Code.UNAVAILABLE, OVERTAKEN);
                         }
                         tries.incrementAndGet();

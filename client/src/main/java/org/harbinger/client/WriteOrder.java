@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * When one client last began to write to each thing, for as long as a write to it is under way. Thread-safe.
+ * For each thing that one client is writing to, when the latest of the writes that have left was begun. Thread-safe.
  *
  * <p>To a server a repeat is a new write, which comes last. So only the client can keep it from undoing a later one.
  */
@@ -30,8 +30,8 @@ final class WriteOrder {
 
     synchronized void began(List<String> things, long nowNanos) {
         Writes first = new Writes(1, nowNanos);
-        things.forEach(
-                thing -> byThing.merge(thing, first, (known, added) -> new Writes(known.underWay + 1, nowNanos)));
+        things.forEach(thing ->
+                byThing.merge(thing, first, (known, added) -> new Writes(known.underWay + 1, known.lastBeganNanos)));
     }
 
     synchronized void ended(List<String> things) {
@@ -40,10 +40,17 @@ final class WriteOrder {
                 (key, known) -> known.underWay == 1 ? null : new Writes(known.underWay - 1, known.lastBeganNanos)));
     }
 
-    /** Whether a write that is under way has been followed by another to any of its things. */
-    synchronized boolean isOvertaken(List<String> things, long beganNanos) {
-        return things.stream()
+    /** Notes that a write which is under way leaves now. False, and it must not, if a later one to any of its things has left. */
+    synchronized boolean leave(List<String> things, long beganNanos) {
+        if (things.stream()
                 .map(byThing::get)
-                .anyMatch(known -> known != null && known.lastBeganNanos - beganNanos > SIMULTANEOUS_NANOS);
+                .anyMatch(known -> known != null && known.lastBeganNanos - beganNanos > SIMULTANEOUS_NANOS)) {
+            return false;
+        }
+        things.forEach(thing -> byThing.computeIfPresent(
+                thing,
+                (key, known) ->
+                        beganNanos - known.lastBeganNanos > 0 ? new Writes(known.underWay, beganNanos) : known));
+        return true;
     }
 }

@@ -94,6 +94,19 @@ class GivenUpWriteTest {
     }
 
     @Test
+    void writesThatLeaveInOrderAfterTheirHealthChecksAreBothSaved() {
+        world.status = _ -> 200;
+        world.otherReplyMillis = () -> 150;
+
+        CompletableFuture<?> first = start(operator -> operator.deleteSensor("1"));
+        CompletableFuture<?> second = start(operator -> operator.deleteSensor("1"));
+        world.runMillis(1_000);
+
+        assertThat(first).isCompleted();
+        assertThat(second).isCompleted();
+    }
+
+    @Test
     void aWriteToAnotherThingOrALookStopsNoRepeat() {
         CompletableFuture<?> first = start(operator -> operator.deleteSensor(SENSOR.id()));
 
