@@ -12,7 +12,7 @@ A call that its app still waits for is repeated past another client's write. The
 **What failed first.** The first fix checked only repeats. A tester showed on real servers that a write which had waited for a paused server's health check then went to another as its first try, and undid 7 later writes.
 The second held a write back once a later one was begun. With no fault and a round trip of 100 ms, the tester then saw the first of two writes fail, 6 times of 6.
 
-**Test.** 15 cases of `GivenUpWriteTest` fail without the first fix, two more without the second, and one without the third. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one.
+**Test.** 15 cases of `GivenUpWriteTest` fail without the first fix, two more without the second, and one without the third. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one. With the third, the tester's two later scripts show no write undone, and none failed without a fault.
 
 **Checked.** Not yet.
 
