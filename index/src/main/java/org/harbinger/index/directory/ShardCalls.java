@@ -76,12 +76,27 @@ public final class ShardCalls {
     /** The same, with a {@code submit} of the caller's own. */
     CompletableFuture<List<Applied>> submitToAll(
             String kind, Function<Long, CompletableFuture<Applied>> submit, Patience patience) {
-        return cover(kind, 0, new ArrayList<>(), patience, submit, Applied::getInfo);
+        return cover(kind, 0, Cells.END, new ArrayList<>(), patience, submit, Applied::getInfo);
+    }
+
+    /** As {@link #submitToAll}, but no shard waits for another, or goes without because another fails. */
+    public CompletableFuture<Void> submitToAllAtOnce(String kind, Command.Builder command, Patience patience) {
+        Command built = command.build();
+        return Futures.discard(Futures.each(
+                map.topology().shardsOf(kind),
+                range -> cover(
+                        kind,
+                        range.fromCell(),
+                        range.toCell(),
+                        new ArrayList<>(),
+                        patience,
+                        group -> submit(group, built.toBuilder()),
+                        Applied::getInfo)));
     }
 
     /** Reads shards of a kind in order of cell, until they have covered every cell. */
     public CompletableFuture<List<ShardReply>> readAll(String kind, ShardRead.Builder read, Patience patience) {
-        return cover(kind, 0, new ArrayList<>(), patience, group -> read(group, read), ShardReply::getInfo);
+        return cover(kind, 0, Cells.END, new ArrayList<>(), patience, group -> read(group, read), ShardReply::getInfo);
     }
 
     /** Commits a row for each item, at the shard that owns its home. */
@@ -145,11 +160,12 @@ public final class ShardCalls {
     private <R> CompletableFuture<List<R>> cover(
             String kind,
             long fromCell,
+            long toCell,
             List<R> replies,
             Patience patience,
             Function<Long, CompletableFuture<R>> call,
             Function<R, ShardInfo> infoOf) {
-        if (fromCell >= Cells.END) {
+        if (fromCell >= toCell) {
             return CompletableFuture.completedFuture(replies);
         }
         Home home = Home.newBuilder().setKind(kind).setCell(fromCell).build();
@@ -167,7 +183,8 @@ public final class ShardCalls {
                 })
                 .thenCompose(reply -> {
                     replies.add(reply);
-                    return cover(kind, infoOf.apply(reply).getWritableToCell(), replies, patience, call, infoOf);
+                    return cover(
+                            kind, infoOf.apply(reply).getWritableToCell(), toCell, replies, patience, call, infoOf);
                 });
     }
 

@@ -42,6 +42,16 @@ public record Settings(
                 appReadsPerHour >= 0.1 && appReadsPerHour <= 30, "app_reads_per_hour", "must be from 0.1 to 30");
     }
 
+    public Settings withQualityPollSeconds(double seconds) {
+        return new Settings(
+                shardSensors,
+                shardQueriesPerSecond,
+                seconds,
+                anonymousQueriesPerSecond,
+                deadAfterSeconds,
+                appReadsPerHour);
+    }
+
     public Settings withShardSensors(int sensors) {
         return new Settings(
                 sensors,
