@@ -13,7 +13,7 @@ A kind is also committed in each of its shards. A repeat does all that again, th
 and that a follower which heard only its leader predicted by the old `max_age_s`. It also told the shards one after another, and stopped at the first without a leader.
 Two first forms of the tests were wrong: one counted a read from before the pause, and in one the map's version rose by itself.
 
-**Test.** Six cases of `MapChangeInShardsTest` failed before the fix. `shouldReadNothingWhileItsLeaderLacksTheMapThatTheLogNames` fails without the leader's part. All four cases of `MapChangeBesideFaultsTest` fail on the first fix.
+**Test.** Six cases of `MapChangeInShardsTest` failed before the fix. `shouldReadNothingWhileItsLeaderLacksTheMapThatTheLogNames` fails without the leader's part. All four cases of `MapChangeBesideFaultsTest` fail on the first fix. No test shows that the shards are told at once.
 
 **Checked.** The author of the second part reran the tester's script on four real servers. With no fault, no fault code was verified after a 200, in 16 of 16 tries. In the partition the script stops, since it expects a 200 and gets a 503.
 A copy that goes on got the 503 after 4 s, and again on a repeat, for the pause and for the codes. It healed the cut, got a 200 and cut again: nothing was then wrongly verified, and nothing behind the paused gateway was read.
