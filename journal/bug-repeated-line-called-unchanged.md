@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `RegistryTest.shouldRefuseEachRepeatOfARowThatIsRefused` fails without the fix.
+**Test.** `RegistryTest.shouldRefuseEachRepeatOfARowThatIsRefused` fails without the fix. In the tester's script, every copy is named.
 
 **Checked.** Not yet.
 

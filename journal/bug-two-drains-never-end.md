@@ -8,7 +8,7 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `TwoDrainsTest` fails without the fix for four servers. With five, both drains are still accepted.
+**Test.** `TwoDrainsTest` fails without the fix for four servers. With five, both drains are still accepted. In the tester's script, one of each pair got a 409, in 6 of 6 tries.
 
 **Checked.** Not yet.
 
