@@ -705,6 +705,7 @@ components:
             abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
             offender: {type: boolean, description: "It has broken an arm, and gets no other"}
             debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
+        moved_at: {type: string, format: date-time, description: "Only if it has changed its place or kind: no sample or history up to this time counts. A restore keeps it."}
         model_outdated: {type: boolean, description: "Only if true: its neighbours have shown a move since its last reading, which its model lacks. Once restored, it is unchecked until it is read."}
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}

@@ -90,7 +90,8 @@ final class BackupFile {
                     0,
                     null,
                     false,
-                    one.liabilities());
+                    one.liabilities(),
+                    one.movedAt());
         }
 
         List<SensorState> parse() {

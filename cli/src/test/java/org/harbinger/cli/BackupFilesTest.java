@@ -143,13 +143,29 @@ class BackupFilesTest {
     }
 
     @Test
+    void theTimeOfAMoveGoesThroughABackup() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            assertThat(server.operator.sensor("d1").join().movedAt()).isNull();
+            server.operator.putSensor(Sensor.of("d1", "bike-dock", "g", 10, 10)).join();
+            Instant moved = server.operator.sensor("d1").join().movedAt();
+
+            BackupCommand.save(server.operator, file);
+            RestoreCommand.restore(spare.operator, file);
+
+            assertThat(spare.operator.sensor("d1").join().movedAt()).isNotNull().isEqualTo(moved);
+        }
+    }
+
+    @Test
     void whatArmsHaveLeftASensorWithGoesThroughABackup() throws IOException {
         Path file = folder.resolve("backup.jsonl.gz");
         try (OneServer server = withASensor("cluster", "g", "d1");
                 OneServer spare = new OneServer(folder.resolve("spare"))) {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
             Liabilities owed = new Liabilities(30, 1, true, 20_000);
-            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed);
+            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed, null);
             BackupFile.write(
                     file,
                     BackupCommand.catalogOf(server.operator),
@@ -238,6 +254,7 @@ class BackupFilesTest {
                             0,
                             null,
                             false,
+                            null,
                             null))
                     .toList();
             BackupFile.write(

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
 class ForgottenMoveTest implements Radio {
@@ -81,7 +80,6 @@ class ForgottenMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "a backup does not hold the time of a move", withExceptions = AssertionError.class)
     void shouldTakeNoSampleFromBeforeAMoveAfterARestore() {
         cluster.await(cluster.registry().put(MOVED));
         Registered saved = cluster.listAll().getFirst();
@@ -91,7 +89,15 @@ class ForgottenMoveTest implements Radio {
         asked.await(asked.admin().markRestore(true));
         asked.await(asked.admin().beginRestore(1_000));
         asked.await(asked.admin()
-                .restoreSensors(List.of(new BackedUp(saved.sensor(), saved.reading(), 0, false, saved.model()))));
+                .restoreSensors(List.of(new BackedUp(
+                        saved.sensor(),
+                        saved.reading(),
+                        0,
+                        false,
+                        saved.model(),
+                        false,
+                        saved.liabilities(),
+                        saved.movedAtMillis()))));
         asked.await(asked.admin().markRestore(false));
 
         assertThat(read(MOVED).reading()).isNull();

@@ -123,8 +123,15 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         meanwhile = () -> {
             cluster.runSeconds(backupAfterSeconds);
             restoreIntoANewCluster(cluster.listAll().stream()
-                    .map(one ->
-                            new BackedUp(one.sensor(), one.reading(), 0, false, one.model(), false, one.liabilities()))
+                    .map(one -> new BackedUp(
+                            one.sensor(),
+                            one.reading(),
+                            0,
+                            false,
+                            one.model(),
+                            false,
+                            one.liabilities(),
+                            one.movedAtMillis()))
                     .toList());
         };
 

@@ -105,7 +105,14 @@ class RestoreInAStormTest {
     private void restore() {
         List<BackedUp> backup = old.listAll().stream()
                 .map(one -> new BackedUp(
-                        one.sensor(), one.reading(), 0, false, one.model(), one.modelOutdated(), one.liabilities()))
+                        one.sensor(),
+                        one.reading(),
+                        0,
+                        false,
+                        one.model(),
+                        one.modelOutdated(),
+                        one.liabilities(),
+                        one.movedAtMillis()))
                 .toList();
         heir.sim.runFor(
                 Duration.ofNanos(old.sim.nowNanos() - heir.sim.nowNanos()).plusSeconds(10));

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param model null unless it was asked for
  * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
  * @param liabilities null if it has none
+ * @param movedAt when it came to its place or kind from another; null if it never did
  */
 public record SensorState(
         @JsonUnwrapped Sensor sensor,
@@ -30,7 +31,8 @@ public record SensorState(
         long modelVersion,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Liabilities liabilities) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Liabilities liabilities,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant movedAt) {
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 

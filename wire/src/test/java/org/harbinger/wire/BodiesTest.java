@@ -64,7 +64,8 @@ class BodiesTest {
                 1,
                 null,
                 true,
-                new Liabilities(30, 1, true, 900));
+                new Liabilities(30, 1, true, 900),
+                Instant.EPOCH);
         Gateway gateway = new Gateway("g", "127.0.0.1:1", 2.5, true);
 
         assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))

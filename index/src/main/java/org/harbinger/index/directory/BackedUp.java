@@ -11,6 +11,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param model empty if it has none
  * @param modelOutdated whether its neighbours had shown a move since its last reading. No backup has that move.
+ * @param movedAtMillis when it came to its place or kind from another, or 0
  */
 public record BackedUp(
         Sensor sensor,
@@ -28,11 +30,12 @@ public record BackedUp(
         boolean answeredOutOfService,
         ByteString model,
         boolean modelOutdated,
-        Liabilities liabilities) {
-    /** One whose neighbours were calm, and that has no liabilities. */
+        Liabilities liabilities,
+        long movedAtMillis) {
+    /** One whose neighbours were calm, and that has no liabilities and has never moved. */
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
-        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE);
+        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE, 0);
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} if its model is damaged. A shard takes a carried model on trust. */
@@ -50,7 +53,7 @@ public record BackedUp(
     BackedUp asOf(Kind kind) {
         return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
                 ? this
-                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities);
+                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, movedAtMillis);
     }
 
     /** Whether its model holds for the sensor as that is registered now. */
@@ -89,6 +92,7 @@ public record BackedUp(
                 .setModelOutdated(modelOutdated)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());
+        carried.setStay(Stays.since(Math.max(movedAtMillis, Stays.sinceMillis(left))));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

@@ -10,6 +10,7 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Place;
@@ -82,6 +83,7 @@ final class Registrations {
                 state.getModelVersion(),
                 state.getModel(),
                 state.getModelOutdated(),
-                LostLedgers.liabilitiesOf(held));
+                LostLedgers.liabilitiesOf(held),
+                Stays.sinceMillis(state));
     }
 }

@@ -53,6 +53,7 @@ public interface Registry {
      * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
      * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
+     * @param movedAtMillis when it came to its place or kind from another, or 0
      */
     record Registered(
             Sensor sensor,
@@ -65,7 +66,8 @@ public interface Registry {
             long modelVersion,
             ByteString model,
             boolean modelOutdated,
-            Liabilities liabilities) {}
+            Liabilities liabilities,
+            long movedAtMillis) {}
 
     /**
      * How far the charges against an id's budget have got.

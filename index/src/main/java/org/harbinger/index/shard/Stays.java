@@ -64,7 +64,7 @@ public final class Stays {
                 : stay.toBuilder().setSinceMs(sinceMillis(carried)).build();
     }
 
-    private static Stay since(long millis) {
+    public static Stay since(long millis) {
         return Stay.newBuilder().setSinceMs(millis).build();
     }
 

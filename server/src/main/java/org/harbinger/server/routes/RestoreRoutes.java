@@ -147,7 +147,8 @@ public final class RestoreRoutes {
                 fields.flag("answered_out_of_service", false),
                 fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY,
                 fields.flag("model_outdated", false),
-                fields.has("liabilities") ? liabilities(fields.object("liabilities")) : Liabilities.NONE);
+                fields.has("liabilities") ? liabilities(fields.object("liabilities")) : Liabilities.NONE,
+                fields.has("moved_at") ? fields.timeMillis("moved_at") : 0);
     }
 
     private static Liabilities liabilities(Fields fields) {

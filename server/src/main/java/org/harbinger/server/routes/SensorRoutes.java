@@ -225,6 +225,7 @@ public final class SensorRoutes {
                 found.modelVersion(),
                 withModel ? found.model().toByteArray() : null,
                 found.modelOutdated(),
-                found.liabilities().equals(Liabilities.NONE) ? null : found.liabilities());
+                found.liabilities().equals(Liabilities.NONE) ? null : found.liabilities(),
+                found.movedAtMillis() == 0 ? null : Instant.ofEpochMilli(found.movedAtMillis()));
     }
 }
