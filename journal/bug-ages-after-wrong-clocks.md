@@ -29,6 +29,10 @@ Both now take the agreed time. `WrongClockAtStartTest` failed before that for a 
 - A clock that was ahead by less than the time until a right one first leads the shard leaves no trace. Nor does a start behind, by less than the age of the newest reading. The stored data and the clocks are then the same as after a shorter stop.
 - A step back that hides only part of a suspend gives the same clocks as a shorter suspend. The guarantees assume that the wall clock shows the lost time.
 
+The first of these is a known issue. Burn seed 20900003 showed it again on 0816ab54: a lone server's clock went back 6.6 s while it was off, and 84 ages were then that much too young.
+The only safe rule left is to take the dates from all evidence at every start of a lone server, and after every power cut of a cluster. Each sensor would then be unchecked until it is read, after the commonest faults
+and with clocks that are right. That is worse than the bug, and was not built. `MisdatedEvidenceTest.shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAStop` is expected to fail.
+
 An uploaded model that ends in the future [is marked](bug-future-model-comes-due.md), and not dropped.
 
 **Test.** `MisdatedEvidenceTest`: each of its first seven cases fails with its own part of the fix taken out. `SuspendWithWrongClockTest` has the suspend after a step back, and the doubt.

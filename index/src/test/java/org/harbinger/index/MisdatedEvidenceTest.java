@@ -15,6 +15,7 @@ import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
 class MisdatedEvidenceTest {
@@ -179,6 +180,19 @@ class MisdatedEvidenceTest {
         restart(0);
 
         assertNoYoungerThan(AHEAD_SECONDS, cluster);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a lone server cannot tell a clock that was set back from a shorter stop",
+            withExceptions = AssertionError.class)
+    void shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAStop() {
+        readOnce();
+        cluster.machine("s0").crash();
+        cluster.runSeconds(120);
+        restart(-60);
+
+        assertNoYoungerThan(120, cluster);
     }
 
     private Long ageSeconds(Sensor sensor) {
