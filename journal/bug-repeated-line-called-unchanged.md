@@ -10,6 +10,6 @@
 
 **Test.** `RegistryTest.shouldRefuseEachRepeatOfARowThatIsRefused` fails without the fix. In the tester's script, every copy is named.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script on a real server: every copy was refused, for 1, 2 and 5 copies of a sensor and of a model.
 
 **Cost.** None.
