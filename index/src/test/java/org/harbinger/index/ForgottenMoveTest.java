@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
 class ForgottenMoveTest implements Radio {
@@ -82,23 +83,8 @@ class ForgottenMoveTest implements Radio {
     @Test
     void shouldTakeNoSampleFromBeforeAMoveAfterARestore() {
         cluster.await(cluster.registry().put(MOVED));
-        Registered saved = cluster.listAll().getFirst();
 
-        asked = withGauge(new TestCluster(6, 1));
-        asked.sim.runFor(Duration.ofNanos(cluster.sim.nowNanos() - asked.sim.nowNanos()));
-        asked.await(asked.admin().markRestore(true));
-        asked.await(asked.admin().beginRestore(1_000));
-        asked.await(asked.admin()
-                .restoreSensors(List.of(new BackedUp(
-                        saved.sensor(),
-                        saved.reading(),
-                        0,
-                        false,
-                        saved.model(),
-                        false,
-                        saved.liabilities(),
-                        saved.movedAtMillis()))));
-        asked.await(asked.admin().markRestore(false));
+        restoreIntoANewCluster();
 
         assertThat(read(MOVED).reading()).isNull();
     }
@@ -114,6 +100,48 @@ class ForgottenMoveTest implements Radio {
         cluster.await(cluster.admin().forceRecovery(lost));
 
         assertThat(read(MOVED).reading()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a backup does not hold where small moves began", withExceptions = AssertionError.class)
+    void shouldAddUpSmallMovesAcrossARestore() {
+        cluster.await(cluster.registry().put(at(BEFORE.lat() + 8e-5)));
+        restoreIntoANewCluster();
+
+        asked.await(asked.registry().put(at(BEFORE.lat() + 16e-5)));
+
+        assertThat(asked.await(asked.registry().get(BEFORE.id())).reading()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a backup does not hold removed ids", withExceptions = AssertionError.class)
+    void shouldTakeNoSampleFromBeforeARemovalAfterARestore() {
+        cluster.await(cluster.registry().delete(BEFORE.id()));
+        restoreIntoANewCluster();
+
+        asked.await(asked.registry().put(MOVED));
+
+        assertThat(read(MOVED).reading()).isNull();
+    }
+
+    private void restoreIntoANewCluster() {
+        List<BackedUp> saved = cluster.listAll().stream()
+                .map(one -> new BackedUp(
+                        one.sensor(),
+                        one.reading(),
+                        0,
+                        false,
+                        one.model(),
+                        false,
+                        one.liabilities(),
+                        one.movedAtMillis()))
+                .toList();
+        asked = withGauge(new TestCluster(6, 1));
+        asked.sim.runFor(Duration.ofNanos(cluster.sim.nowNanos() - asked.sim.nowNanos()));
+        asked.await(asked.admin().markRestore(true));
+        asked.await(asked.admin().beginRestore(1_000));
+        asked.await(asked.admin().restoreSensors(saved));
+        asked.await(asked.admin().markRestore(false));
     }
 
     private static Sensor at(double lat) {
