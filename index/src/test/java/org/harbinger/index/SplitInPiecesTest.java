@@ -10,6 +10,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.Family;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -99,6 +102,26 @@ class SplitInPiecesTest {
                         .filter(sensor -> cluster.transmissions.containsKey(sensor.id()))
                         .count())
                 .isLessThan(120);
+    }
+
+    /** Either is sent to the parent again and again, until the split has ended and the child can have it too. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldGoOnWhileAChangeOfTheMapWaitsForIt(boolean pauseBesideADeadServer) {
+        if (pauseBesideADeadServer) {
+            cluster.machine("s2").crash();
+            cluster.runSeconds(15);
+        }
+        beginSplit();
+        cluster.runSeconds(4);
+        assertThat(isSplit()).isFalse();
+
+        cluster.await(
+                pauseBesideADeadServer
+                        ? cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, true)))
+                        : cluster.admin().putKind(new Kind(TestCluster.KIND, "bikes", Family.COUNT, 0, 900)));
+
+        assertThat(isSplit()).isTrue();
     }
 
     private void beginSplit() {

@@ -48,8 +48,13 @@ final class Splitting {
             remainder.follow(command);
         } else if (!command.hasSeal()) {
             remainder = null;
-            handover = Rebuild.canFollow(command) ? handover : null;
+            handover = Rebuild.canFollow(command) || isNotice(command) ? handover : null;
         }
+    }
+
+    /** Its sender repeats it until the child has had its own, so to start the image again would hold up both. */
+    private static boolean isNotice(Command command) {
+        return command.hasOpen() || command.getDistrust().getCautious();
     }
 
     /** Seals the range from a cell up. A leader gives pieces of its image once that is ready, so seal until it does. */
