@@ -13,6 +13,8 @@
 **Checked.** On real servers, a tester imported a history from before a move for 45 docks, after edits, a second move, a restart, or a split and a killed server. All stayed unchecked, and 3 that had not moved matched. But 6 of 6 matched on it if they had been read at the new place, and a lower capacity had then made that reading impossible.
 
 The tester also deleted moved docks and registered them again. They were then new sensors, and 9 of 9 took their stored sample from the old place, and matched.
+After the second fix, a tester imported such a history on real servers for 6 moved docks, 3 of them with the lower capacity. All stayed unchecked after splits and a kill of all servers, after a forced recovery and after a restore, and the 3 controls matched.
+The history still made a match where 0.1.0 had made the move, where 0816ab54 had lowered the capacity, and after a restore of a backup of either.
 
 **The second fix.** The time of a move is [state of its own](stays.md), so forgetting a reading leaves it. A tombstone keeps it, with the place and the kind, and to register the id elsewhere or as another kind counts as a move.
 

@@ -15,6 +15,6 @@ So where a sample or a report may be on either side of the word, the device is *
 The first replaces the expected failure, which demanded a match. An independent check reviewed that, and found the old test wrong and the new one as strict on wrong answers.
 On a real server, before the twin's fix, the tester's script left its 3 docks unchecked, and its 3 controls matched.
 
-**Checked.** Not yet.
+**Checked.** A tester had 3 docks on real servers give a sample 5 s later than their word, and 8 s later than the reading before. All were unchecked after a kill of all servers, an upgrade from 0816ab54, a forced recovery, and a restore of a backup by each of three versions.
 
 **Cost.** A device whose sample is within 10 s of its word is unchecked, where it was rejected or a match, and rightly so if the radio was quick.

@@ -14,6 +14,6 @@ Carrying the date would need a field on each of five paths, and would not help o
 
 **Test.** In `ServiceOrderTest`, `aWordStandsWhenItsSensorComesFromAnotherShard` (the former expected failure, renamed) and `aWordThatHasLostItsDateStandsUntilASampleIsSurelyLater` fail without the fix. The tester's script leaves its 3 restored docks unchecked on a real server.
 
-**Checked.** Not yet.
+**Checked.** A tester had 9 docks on real servers say that they were out of service, and then give an older sample. All 9 were unchecked after a forced recovery, and after a restore of a backup by each of this version, 0816ab54 and 0.1.0. Their return with a later sample was not tried there.
 
 **Cost.** After one of those events, a device that is back in service and gives only stored samples is unchecked for one more sample.
