@@ -10,6 +10,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.harbinger.cluster.ClusterException;
+import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Charter;
 import org.harbinger.cluster.wire.Checkpoint;
@@ -87,11 +89,21 @@ final class ReplicaLane {
         start(checkpoint, checkpoint.getState().getIncomplete(), null);
     }
 
-    /** Makes a founder's empty replica, unless the group has one here. The gate makes that safe at any time. */
-    void found(Charter charter) {
+    /**
+     * Makes a founder's empty replica, unless the group has one here. The gate makes that safe at any time. Completes once it
+     * is durable, since a founder that forgot it in a crash would count as one that has lost its data.
+     */
+    CompletableFuture<Void> found(Charter charter) {
         if (!replicas.containsKey(charter.getGroup())) {
             start(Checkpoints.empty(charter, 0, false), true, null);
         }
+        Replica replica = replicas.get(charter.getGroup());
+        if (replica == null) {
+            throw new ClusterException(Reason.UNAVAILABLE, "server " + server.name() + " is stopping");
+        }
+        CompletableFuture<Void> durable = new CompletableFuture<>();
+        replica.store.whenDurable(() -> durable.complete(null));
+        return durable;
     }
 
     /** Restarts a replica from other contents. Without a {@code bar}, its gate must find one. */

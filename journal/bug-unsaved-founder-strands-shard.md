@@ -1,0 +1,15 @@
+# One lost disk stopped a new shard
+
+**How it showed.** The burn, seed 20900017. A shard split just as one server's disk stopped syncing. That server then lost power, and another's disk was wiped. Every other group went on, but the new shard waited for a forced recovery.
+
+**Cause.** A server said that it had founded its replica before that was on its disk. After the power cut it had none, which looks like lost data. So two of three replicas counted as lost.
+
+**Fix.** It answers once the replica is durable. Until then the group is not created and holds nothing, and the plan is made again without a server whose disk takes no writes.
+
+**What failed first.** Nothing.
+
+**Test.** `UnsavedFounderTest` fails without the fix. The seed is in `lab/failed-seeds.txt`.
+
+**Checked.** Not yet.
+
+**Cost.** A new group waits for a sync on its slowest server.
