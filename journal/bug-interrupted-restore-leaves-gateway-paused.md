@@ -10,6 +10,8 @@
 
 **Test.** `InterruptedRestoreTest.anOwnBackupsGatewayRunsThoughTheRestoreStoppedRightAfterAddingIt` fails without the fix.
 
+When the tester's script was run again, none of 3 stayed paused.
+
 **Checked.** Not yet.
 
 **Cost.** None.

@@ -10,6 +10,10 @@
 
 **Test.** `BackupFilesTest.aBuiltInKindThatIsInUseKeepsItsUnitAndRange` fails without the fix.
 
+The tester's script passed when run again.
+
+A kind that is taken is now deleted and put again, which also cured another tester's find. Sensors had been placed before the shard knew of a widened range, and lost their readings in 6 restores of 9. With this fix that script kept all 40 readings in 12 of 12. That has no test of its own.
+
 **Checked.** Not yet.
 
 **Cost.** Whoever imports sensors before a restore must also change their built-in kinds by hand. The command names those that it kept.

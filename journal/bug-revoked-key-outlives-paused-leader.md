@@ -12,6 +12,8 @@ Shorter polls were the other choice. They would cost a thousand quiet servers fo
 
 **Test.** The three cases of `SilentMapLeaderTest` fail without the fix.
 
+The tester's script was run again. In its first round no server took the key after the revocation. It then stopped, since it does not repeat a write that the resumed server refuses as stale.
+
 **Checked.** Not yet.
 
 **Cost.** A new message. It goes at most once in 3 s to each server, and only when the map changes.

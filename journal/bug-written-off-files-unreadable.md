@@ -11,6 +11,8 @@ Any other folder is refused as before, since [after a power cut](waiting-after-a
 
 **Test.** `WrittenOffFilesTest.shouldGiveBackItsSensorsFromWhatOneOfThemSetAside` fails without the fix. Its other case requires the refusal.
 
+When the tester's script was run again, the recovery went through on real files. It lacks the step `restore --abandon`, so its backup was refused.
+
 **Checked.** Not yet.
 
 **Cost.** None.
