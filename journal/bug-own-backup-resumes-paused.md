@@ -8,8 +8,9 @@
 A gateway leaves the list when the operator resumes it, or says to pause it. A change of its address or rate leaves it there. For a cluster's own backup the option does nothing.
 
 **What failed first.** The first fix only made the option do nothing for a cluster's own backup. That held when a tester restored one four times on a real server, but left other clusters' backups, and every backup in a cluster that 0.1.0 created.
+The list at first lacked a gateway that another cluster's backup had as paused, so a later backup in which it ran did not resume it. A tester found that on a real server.
 
-**Test.** `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` and `aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot` fail without the list. `RestoreAccessTest` has the cluster's own backup.
+**Test.** `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` and `aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot` fail without the list. `aTakeOverResumesAGatewayThatAnEarlierBackupHadAsPaused` fails without the last part. `RestoreAccessTest` has the cluster's own backup.
 
 **Checked.** Not yet.
 

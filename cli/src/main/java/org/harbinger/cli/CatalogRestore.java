@@ -222,7 +222,7 @@ final class CatalogRestore {
         }
     }
 
-    /** An older release could remove a gateway as its first sensor was registered. */
+    /** An older release could remove a gateway as its first sensor was registered. Only the operator resumes these. */
     private void addPlaceholders(Set<String> used) {
         Set<String> known = operator.gateways().join().stream().map(Gateway::id).collect(Collectors.toSet());
         List<String> unknown =
@@ -231,7 +231,7 @@ final class CatalogRestore {
                 unknown.stream()
                         .map(id -> new Gateway(id, "unknown.invalid:1", 1, true))
                         .toList(),
-                false);
+                true);
         note("The backup has sensors behind gateways that it lacks. Give an address to, and resume", unknown);
     }
 

@@ -119,6 +119,25 @@ class RestoreMishapsTest {
         }
     }
 
+    @Test
+    void aTakeOverResumesAGatewayThatAnEarlierBackupHadAsPaused() throws IOException {
+        Path earlier = folder.resolve("earlier.jsonl.gz");
+        old.operator.call("PATCH", "/v1/gateways/g", Map.of("paused", true)).join();
+        BackupCommand.save(old.operator, earlier);
+        try (OneServer heir = new OneServer(folder.resolve("heir"))) {
+            RestoreCommand.restore(heir.operator, earlier, true);
+            assertThat(heir.operator.gateways().join())
+                    .extracting(Gateway::paused)
+                    .containsExactly(true);
+
+            RestoreCommand.restore(heir.operator, file, true);
+
+            assertThat(heir.operator.gateways().join())
+                    .extracting(Gateway::paused)
+                    .containsExactly(false);
+        }
+    }
+
     private void assertTakenOrRefusedCleanly(Consumer<ObjectNode> edit) throws IOException {
         ObjectNode head;
         try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {

@@ -47,7 +47,7 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held) {
         Set<String> heldBefore = heldIn(seen);
         for (Gateway one : saved) {
             Gateway here = seen.gateway(one.id());
-            if (here == null && (mayRun || one.paused())) {
+            if (here == null && mayRun) {
                 write.gateways.add(one);
             } else if (here == null) {
                 write.hold(one);
