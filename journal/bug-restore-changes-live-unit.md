@@ -17,4 +17,4 @@ A kind that is taken is now deleted and put again, which also cured another test
 **Checked.** Not yet.
 
 **Cost.** Whoever imports sensors before a restore must also change their built-in kinds by hand. The command names those that it kept.
-A tester killed a restore between the deletion and the put, and then abandoned it, which left that empty kind deleted. Running the restore again, or `kinds put`, adds it.
+A restore that is killed in between can [leave that empty kind deleted](bug-abandoned-restore-loses-empty-kind.md).

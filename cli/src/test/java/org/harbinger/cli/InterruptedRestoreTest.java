@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,7 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.cli.Meddler.Fate;
 import org.harbinger.ports.Ports;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of one sensor behind a running gateway, whose restore meets lost replies and refusals. */
 @Timeout(120)
@@ -164,6 +168,24 @@ class InterruptedRestoreTest {
                     .containsAll(made)
                     .extracting(BackupFile.Key::name)
                     .containsExactlyInAnyOrder("made", "lacking");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the kind is deleted and put again in two calls", withExceptions = AssertionError.class)
+    void aRestoreThatIsStoppedAndAbandonedLeavesNoBuiltInKindDeleted() throws IOException {
+        Path changed = folder.resolve("changed.jsonl.gz");
+        old.operator
+                .putKind(new Kind("river-gauge", "mm", Family.CONTINUOUS, 0, 9_000))
+                .join();
+        BackupCommand.save(old.operator, changed);
+        try (OneServer spare = new OneServer(folder.resolve("spare"));
+                Meddler proxy = new Meddler(spare, once("PUT /v1/kinds/river-gauge", Fate.UNAUTHORIZED))) {
+            var _ = catchThrowable(() -> RestoreCommand.restore(proxy.operator, changed));
+
+            spare.operator.remove("/v1/restores/current").join();
+
+            assertThat(spare.operator.kinds().join()).extracting(Kind::name).contains("river-gauge");
         }
     }
 
