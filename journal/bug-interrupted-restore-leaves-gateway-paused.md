@@ -12,6 +12,6 @@
 
 When the tester's script was run again, none of 3 stayed paused.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, on a real server. In 3 restores that were killed and run again, no gateway stayed paused.
 
 **Cost.** None.

@@ -16,6 +16,6 @@ A gateway's address need not be one that can be dialled, since 0.1.0 stored such
 
 Two older tests used a file with a fault to stop a restore part-way. `BackupFilesTest.aRestoreThatCouldNotCountTheBudgetsAsSpentResumesNoGateway` now has a proxy refuse the same step. `BackupTest` now requires that the damaged model changes nothing.
 
-**Checked.** Not yet.
+**Checked.** A tester restored 22 edited copies of a backup of 0.1.0 into a real server. 19 were refused in one line and changed nothing; two with a null inside `origin`, and one with a gateway's address written as a URL, were restored. The unedited backup, and its data folder after an upgrade, gave all 40 sensors with the same registrations and models.
 
 **Cost.** The first reading parses each sensor twice, and decodes its model. That was not timed.

@@ -12,6 +12,6 @@ The list at first lacked a gateway that another cluster's backup had as paused, 
 
 **Test.** `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` and `aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot` fail without the list. `aTakeOverResumesAGatewayThatAnEarlierBackupHadAsPaused` fails without the last part. `RestoreAccessTest` has the cluster's own backup.
 
-**Checked.** Not yet.
+**Checked.** On a real server, after a restart, `--old-cluster-stopped` left paused the two gateways that a tester had paused, and resumed the other three, one with a changed address. A second run left alone one that was paused in between. It also left paused a gateway that only an earlier backup had paused, in 2 runs of 2; that is mended above.
 
 **Cost.** A field in the map, and `POST /v1/restores/current/gateways`. A gateway that an earlier, unreleased build paused is not on the list, so the operator must resume it.

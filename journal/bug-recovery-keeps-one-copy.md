@@ -12,6 +12,6 @@ The lead also named servers that are full. Those cannot take a copy, and a recov
 
 **Test.** `RecoveryStateTest.shouldKeepNothingOnOneDiskBesideAServerThatWasBeingDrained` fails without the fix. With it, the survivor is lost too, and no sensor is.
 
-**Checked.** Not yet.
+**Checked.** A tester drained one of five real servers and killed three others, once. After the recovery and a restore, all 600 sensors were there, and all 13 groups but the map were on both servers. The map was still on one when the lost servers were started, 13 s after the recovery; by reading, a server that was idle is barred from it for 45 s.
 
 **Cost.** The operator must drain that server again.

@@ -19,6 +19,6 @@ An id that 0.1.0 itself gave out twice cannot be told apart afterwards. A folder
 
 The tester's script passed when run again: the two servers stayed out, and all 200 sensors were kept through the split.
 
-**Checked.** Not yet.
+**Checked.** On five real servers, a tester started two removed folders of 0.1.0 after the upgrade: both failed `/readyz` and did not join. In a second run only one had been removed, and both started before the others, under writes. The other joined, the next split got the id 1000000, and all 209 acknowledged sensors were there.
 
 **Cost.** Ids of seven digits in such clusters.

@@ -14,7 +14,7 @@ The tester's script passed when run again.
 
 A kind that is taken is now deleted and put again, which also cured another tester's find. Sensors had been placed before the shard knew of a widened range, and lost their readings in 6 restores of 9. With this fix that script kept all 40 readings in 12 of 12. That has no test of its own.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, on a real server, and the kind kept its unit. A gauge that was registered between the restore's removal of an unused kind and its put was refused. A restore that was killed there, and then abandoned, left the built-in kind deleted until it was run again.
 
 **Cost.** Whoever imports sensors before a restore must also change their built-in kinds by hand. The command names those that it kept.
 A restore that is killed in between can [leave that empty kind deleted](bug-abandoned-restore-loses-empty-kind.md).

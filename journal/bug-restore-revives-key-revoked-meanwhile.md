@@ -12,6 +12,6 @@
 
 When the tester's script was run again, no revoked key came back in 3 restores.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, on a real server. In 3 rounds no revoked key was served.
 
 **Cost.** `POST /v1/restores/current/keys` takes the place of `revoked_keys` in `GET /v1/restores/basis`. Neither was in a release.

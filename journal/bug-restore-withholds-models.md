@@ -10,6 +10,6 @@
 
 **Test.** `RestoreTest.shouldGiveAModelBackToASensorThatDiffersInWhatNoModelDependsOn` and `shouldGiveAModelToASensorThatAnEarlierBackupBroughtBeforeItHadLearnt` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script that showed it, on a real server, and all 60 sensors got their models.
 
 **Cost.** None.

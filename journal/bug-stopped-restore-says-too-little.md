@@ -11,6 +11,6 @@ And after a lost reply, `restore --abandon` said that no restore was under way.
 
 **Test.** In `InterruptedRestoreTest`, `aRestoreWaitsForAnOverloadedServerAtEveryStep`, `aRestoreThatIsStoppedSaysHowToGoOn` and `abandoningARestoreDoesNotDenyItThoughTheFirstReplyIsLost` fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** In a tester's one restore that stopped at a refused row, on a real server, the command said that it might be unfinished and gave both ways on. An overload was not tried.
 
 **Cost.** None.

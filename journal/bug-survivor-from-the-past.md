@@ -30,7 +30,7 @@ This was counted under case 2, as having no fix. A second reading of the code sh
 
 **Fix.** Before the map is forced, each server with a copy of it writes and deletes a trial file there. If one cannot, `servers recover` refuses, names it and changes nothing. Its test fails without the fix, by losing an acknowledged write.
 
-**Checked.** Not yet.
+**Checked.** With the survivor's credentials mounted read-only on real servers, a tester's `servers recover`, sent through another server, refused and named the survivor. Once the folder was writable it finished, and the mark was there when it returned. This was run once.
 
 **Cost.** In a disaster, such an operator must first make the folder writable, or start the server on a writable copy. A folder that stops taking writes between the trial and the mark, a minute or so, still only logs the warning and is tried every 5 s.
 
