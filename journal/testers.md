@@ -10,13 +10,11 @@ None is a find: each was read from the code, or seen once.
 
 | Where | Lead |
 |---|---|
-| Recovery | A forced recovery may put a replacement shard on one server while the others are draining or full. |
+| Recovery | After a recovery beside a drained server, the map was still on one disk 13 s later, in one run. By reading, a server that was idle is barred from it for 45 s. |
+| | Beside one cut link, single writes through its ends took up to 9 s, and reads were slow too. |
 | Readings | A stored "out of service" that is older than an uploaded history still rejects: 3 of 3 sensors, in one run. |
 | Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
-| | A restore of the own backup that is killed part-way may leave a gateway paused that it added again. |
-| | A restore beside another once ended with "this server is overloaded", and answers stayed incomplete. |
 | | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
-| | A restore that a 401 or 503 stops prints only that error. After a lost reply, `restore --abandon` says that no restore was under way. |
 
 ## Leads that were no bug
 
