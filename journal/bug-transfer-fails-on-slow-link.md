@@ -4,13 +4,13 @@
 
 **Cause.** Four calls of 10,000 rows are under way at once, and each had 35 s, transfer included. The operator's client never asked for gzip.
 
-**Fix.** It asks for gzip. And a call has a second more for each 25 kB that it sends, up to the minute that a server allows a request.
+**Fix.** It asks for gzip. And a call has a second more for each 25 kB that it sends, up to the minute that a server allows a request. A restore ends each batch at 2 MB.
 
-**What failed first.** The first attempt passed.
+**What failed first.** With only the first two changes, a tester saw import, export and backup pass, and a restore fail 3 times of 3: its four batches of 4.8 MB outlasted that minute.
 
-**Test.** Both tests of `SlowLinkTest` fail without the fix. In one run of the tester's script the import took 59 s, the export 5 s and the backup 8 s.
+**Test.** `BackupBatchesTest` and both tests of `SlowLinkTest` fail without the fix. In one run of the tester's script the import took 59 s, the export 5 s and the backup 8 s.
 
 **Checked.** Not yet.
 
-**Cost.** Servers compress the operator's long replies; what that costs on a fast link was not measured. A large write to a server that hangs fails after up to 95 s, and not 35.
+**Cost.** Servers compress the operator's long replies, and a restore makes more calls; what those cost on a fast link was not measured. A large write to a server that hangs fails after up to 95 s, and not 35.
 There is still a least rate, since the four calls must arrive in about a minute, and since learnt models may not compress well. Neither was measured.

@@ -40,6 +40,9 @@ final class BackupFile {
     static final int FORMAT = 1;
 
     private static final int BUFFER_BYTES = 1 << 16;
+    /** A server gives a request a minute to arrive, and several share a link that may be slow. */
+    private static final int BATCH_CHARS = 2_000_000;
+
     private static final String ORIGIN = "origin";
     private static final List<String> PARTS = List.of("settings", "kinds", "kind_models", "gateways", "keys");
 
@@ -170,7 +173,7 @@ final class BackupFile {
                     batch.append(line).append('\n');
                     count++;
                 }
-                if (line == null || count == Operator.BATCH_ROWS) {
+                if (line == null || count == Operator.BATCH_ROWS || batch.length() >= BATCH_CHARS) {
                     batches.accept(new Lines(batch.toString().getBytes(StandardCharsets.UTF_8), count));
                     batch.setLength(0);
                     count = 0;
