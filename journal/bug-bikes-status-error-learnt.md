@@ -13,7 +13,7 @@ The second was run on 11,421 made-up replies beside aa481e6 and the code before 
 
 **Test.** Seven cases of `MoreRemarksTest` fail without the first fix, and 14 more without the second. On a real server, the tester's six replies are now read as above.
 
-**Checked.** Not yet.
+**Checked.** A tester gave 31 replies to a real gateway and server, and to aa481e6. None of 13 with a fault in one part silenced its station. Of 18 that report a failed count, 11 are no reply; the 0 is learnt beside the other 7, such as `"measurement_status": "timeout"` and `"measurement": {"status": "error"}`, as on aa481e6.
 
 **Cost.** These are rules of thumb, and a reply does not say what its keys are about. The value is still learnt, and never verified, beside a fault in one entry of a list, as in `"bikes": [{"error": "counter unreadable"}]`, beside `"status": {"bikes": "error"}`, and beside `"temperature_status": "error"`, which aa481e6 took for no reply and which may be about the housing.
 `"mqtt_status": "error"`, `"mqtt": {"last_status": "timeout"}` and `"docks": {"north": {"status": "error"}}` beside a good value silence a device; aa481e6 verifies the last two.

@@ -10,7 +10,7 @@
 
 **Test.** Three cases of `DeviceClockTest`, and `DeviceRadioTest.aTimeThatLooksLikeNowVerifiesNothingIfTheDevicesDateIsAhead`, fail without the fix. In three runs of the tester's script, none of 1,928 devices that were read was verified.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script with devices 20 s fast, and with the gateway 20 s slow: none of 1,262 that were read was verified. Ten devices with a right clock that measure on request still verified, and five whose `Date` was 20 s ahead of their `time` did not. The open case, a first reply with no `Date`, was not tried.
 
 **Cost.** A device that measures on request loses one verification after a reply with a stray time.
 

@@ -10,6 +10,6 @@
 
 **Test.** Five cases of `MoreRemarksTest`, and `DeviceRadioTest.anHttpAnswerThatACacheOwnsUpToVerifiesNothing`, fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester, on a real gateway and server, saw none of nine replies with a sign of age verified; aa481e6 verifies them all. Replies with `junction-1`, three like keys, a MAC address as a key, `X-Cached: MISS` or `X-Cache-Hits: 0` verified. A MAC address as a key under `seen` is no reply, since that name is taken for a time's; aa481e6 verifies it.
 
 **Cost.** A device with a serial number such as `20270106` as a key no longer verifies.

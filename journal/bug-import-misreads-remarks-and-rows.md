@@ -19,6 +19,6 @@ Files that aa481e6 loads were refused for `uncertainty (K)`, `in Kelvin Hall`, t
 
 **Test.** Three cases of `EveryRowCountsTest.aFileGivesTheseSensors`, and five of `HistoryMeaningTest`, fail without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester imported 16 histories and 8 files of places on a real server, beside aa481e6. All six remarks with another unit stopped the file, and nine of ten harmless ones did not; the tenth names both `temp_c` and `temp_f`. `z,48,81,` was refused, and three other rows with whole numbers were stored rightly.
 
 **Cost.** A history of temperatures whose comment lists both `temp_c` and `temp_f` needs `--convert 1` if its own column states no unit.

@@ -14,6 +14,6 @@ The second held a write back once a later one was begun. With no fault and a rou
 
 **Test.** 15 cases of `GivenUpWriteTest` fail without the first fix, two more without the second, and one without the third. In the tester's script on real servers, changed so that the client had just heard from every server, 15 writes hung and none undid a later one. With the third, the tester's two later scripts show no write undone, and none failed without a fault.
 
-**Checked.** Not yet.
+**Checked.** A tester paused one of three real servers under an idle client, and the first fix let 7 later writes be undone in three runs. The second fix failed the first of two overlapping writes 6 times of 6 with no fault, at a round trip of 100 ms. With the third, none of 6 failed so, and in five runs with a pause none of 21 writes that were held up undid a later one.
 
 **Cost.** An app that overlaps its writes to one thing can get `UNAVAILABLE` for the earlier during a failover, or if the later leaves while the earlier waits for its health check. A write that is timed out no longer goes on in the background. The client keeps the id of each row that is under way; speed was not measured.

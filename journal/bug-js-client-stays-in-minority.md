@@ -12,6 +12,6 @@ Moving the first choice would find a good server sooner. But while every answer 
 
 **Test.** The two tests "turns to other servers after..." in `client.test.js` fail without the fix. In one run of the tester's script on real servers, each fault cost one search, and the other 285 were complete.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script on five real servers. With the first two cut off, 212 of 213 answers were complete; with the first four out of reach, 90 of 91 searches were answered.
 
 **Cost.** None is known. Each further server that is cut off still costs one incomplete answer.

@@ -10,6 +10,6 @@
 
 **Test.** "an option that is no number is refused by name", in `client.test.js`, fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester gave nine values to each of the two options, with real servers. `"3s"`, `NaN` and `{}` are a `TypeError`, and `"800"` works. A `timeoutMs` of `null`, `""` or -1 is still taken, and a search with no wait then fails with "no server answered in time", as on aa481e6.
 
 **Cost.** None is known.

@@ -12,7 +12,7 @@ The second was run on 4,160 made-up files beside aa481e6 and the code before it:
 
 **Test.** Two cases of `EveryRowCountsTest.oddPagesLoadIfTheyHoldEveryRecord` fail without the first fix. Two more, `pagesZeroAndTwoOfThreeAreRefused` and `aWholeListingWithNoTotalLoadsIfItsFirstPageIsItsOwnPrevious` fail without the second. On a real server the tester's three files now come out rightly.
 
-**Checked.** Not yet.
+**Checked.** A tester imported 36 listings with no total on a real server, numbered from 0 or 1, with three styles of links to themselves. All 18 that lacked a page were refused, and aa481e6 loads them. Of 18 whole ones 16 loaded; the other two are the lone pages that the cost names.
 
 **Cost.** Some whole files that aa481e6 loads need `--allow-partial`. In that run they were listings whose last page links to itself and does not say that it is the last, and lone pages that are their own previous.
 A tester found five more, for which no fix was tried: two listings of which one grew, paged by offsets or by links; one listing that grew, and links to itself or repeats offset 0; and two with equal totals that share a station.

@@ -10,7 +10,7 @@
 
 **Test.** `BackupBatchesTest` and both tests of `SlowLinkTest` fail without the fix. In one run of the tester's script the import took 59 s, the export 5 s and the backup 8 s.
 
-**Checked.** Not yet.
+**Checked.** A tester, with three real servers behind a link of 2 Mbit/s, imported 40,000 sensors in 52 s, exported them in 5 s and backed them up in 6 s. A restore failed 3 times of 3. With batches of 2 MB it took 89 s, and a rerun 92 s.
 
-**Cost.** Servers compress the operator's long replies, and a restore makes more calls; what those cost on a fast link was not measured. A large write to a server that hangs fails after up to 95 s, and not 35.
+**Cost.** Servers compress the operator's long replies, and a restore makes more calls; what those cost on a fast link was not measured. A large write to a server that hangs fails after up to 95 s, and not 35. That changes a promise: P75 of the saved list has every write end within 35 s, which now holds only under 25 kB.
 There is still a least rate, since the four calls must arrive in about a minute, and since learnt models may not compress well. Neither was measured.

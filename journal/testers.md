@@ -12,9 +12,8 @@ None is a find: each was read from the code, or seen once.
 |---|---|
 | Recovery | After a recovery beside a drained server, the map was still on one disk 13 s later, in one run. By reading, a server that was idle is barred from it for 45 s. |
 | | Beside one cut link, single writes through its ends took up to 9 s, and reads were slow too. |
-| Readings | A stored "out of service" that is older than an uploaded history still rejects: 3 of 3 sensors, in one run. |
-| Restores | A spare's sensor that is removed, and registered again once its tombstone has expired, may get a full budget. |
-| | A report under an arm that is over its budget is not paid for if it is numbered below a restored reading. |
+| Clients | A `timeoutMs` of `null`, `""` or -1 is taken, and a search with no wait then fails with "no server answered in time". Rows that are wider than those tried may still fail at 2 Mbit/s. |
+| Gateway | A MAC address as a key under `seen`, or a `Date` that cannot be read, is no reply. aa481e6 verifies both. |
 
 ## Leads that were no bug
 
