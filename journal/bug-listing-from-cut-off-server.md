@@ -1,4 +1,4 @@
-# A listing that began on a cut-off server could not go on elsewhere
+# A listing that began on a cut-off server could not go on elsewhere (partly fixed)
 
 **How it showed.** [An independent check](promise-check.md) of real servers got a 503 for three later pages of city-wide listings, 7 s into another server's cut (P29). Each had begun on that server, and went on when it returned.
 
@@ -18,6 +18,7 @@ A cursor may now hold twice as many pins as its kind has shards; [more](bug-edit
 **Checked.** A tester cut off one of five real servers, and all 9 listings went on everywhere. With two cut off together, 9 of 36 got the 503: one confirmation was then enough, and came from the partner.
 Now all keepers must confirm, if a long cursor can stand in. `alsoIfAnotherKeeperIsCutOffWithIt` failed before that.
 
-**Left.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole.
+**Still open.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole. Refusing the incomplete page too would leave a server without a majority unable to list a large kind.
+`anIncompletePageWithSoManyGoesOnElsewhere` is expected to fail. No test shows the case of two servers.
 
 **Cost.** One round trip for each page of such a listing, and 100 ms and a long cursor while a keeper is silent.

@@ -1,6 +1,7 @@
 package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.search.wire.Cursor;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A listing has too many pins or movers for a usual cursor, and the server that begins it can tell them to nobody. */
 class ListingFromCutOffServerTest {
@@ -59,10 +61,7 @@ class ListingFromCutOffServerTest {
     @Test
     void aWholePageWithMoreMoversThanAnyCursorHoldsIsRefused() {
         settleUnderLeases(180);
-        Query query = PAGED.withLimit(10);
-        Cursor.Builder cursor = Cursors.decode(cluster.search("s0", query).nextCursor(), query).toBuilder();
-        IntStream.range(100, 140).forEach(n -> cursor.addListedMovers("d".repeat(125) + n));
-        Query later = query.withCursor(Cursors.encode(cursor, query));
+        Query later = withManyMovers();
         assertThat(cluster.search("s0", later).complete()).isTrue();
 
         cluster.sim.network().isolate(cluster.machine("s0"));
@@ -70,6 +69,27 @@ class ListingFromCutOffServerTest {
 
         assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE);
         assertThat(cluster.search("s1", later).complete()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the cut-off server has its movers", withExceptions = AssertionError.class)
+    void anIncompletePageWithSoManyGoesOnElsewhere() {
+        settleUnderLeases(180);
+        Query later = withManyMovers();
+        cluster.sim.network().isolate(cluster.machine("s0"));
+        cluster.runSeconds(6);
+
+        String next = cluster.search("s0", later).nextCursor();
+
+        assertThatCode(() -> cluster.search("s1", later.withCursor(next))).doesNotThrowAnyException();
+    }
+
+    /** The second page of a listing, whose cursor has 5 kB of movers. */
+    private Query withManyMovers() {
+        Query query = PAGED.withLimit(10);
+        Cursor.Builder cursor = Cursors.decode(cluster.search("s0", query).nextCursor(), query).toBuilder();
+        IntStream.range(100, 140).forEach(n -> cursor.addListedMovers("d".repeat(125) + n));
+        return query.withCursor(Cursors.encode(cursor, query));
     }
 
     private void settleUnderLeases(int sensors) {
