@@ -8,6 +8,6 @@
 
 **Test.** `FormerGatewayTest.shouldReadThroughTheNewGatewayWhileTheFormerIsAlwaysBusy` had no read without the fix. It also requires the cancel once that gateway has room.
 
-**Checked.** Not yet.
+**Checked.** A tester moved 24 CoAP docks from two real gateways to a third, 10 of them holding arms whose cancels failed, and watched for 290 s. The new gateway read both armed docks whose former gateway was swamped, at about 250 s; the eight behind the idle one each got one more cancel, and no dock had over three contacts. Nothing showed that the swamped gateway answered `BUSY` while its status had room, so this may not reach the bug itself.
 
 **Cost.** After a cancel that fails, a search may take the probe, so the next try can come one refill of the budget later.

@@ -90,7 +90,7 @@ Such a simulation, run once, with air added. The last column is three hours afte
 
 **Test.** `TrainedKindRestoreTest`: without the fix the old cluster expects 4.1 of 45 forecasts to be wrong, and the restored one 2.1. `LearntKindBackupTest` takes such a model through the commands, and `LearntKindTest` damages one.
 
-**Checked.** Not yet.
+**Checked.** (A kind with a trained model.) A tester trained air, docks and bays, 300 of each, on a real server, took about 850 livelier readings, and restored a backup into a new cluster. The upload and the learnt model were the same byte for byte after that, a second restore, a kill, splits, and a restore over the same upload, and 15 damaged or foreign models got a 400. Of the air forecasts the old cluster expected 33 to be wrong, the restored one 38 to 46 as they aged, and the upload alone 8; the bays were marked, and unchecked.
 
 **Cost.** A trained model takes twice its 22 to 35 kB in a backup, and in the shards that are restored from it. A lively spell that ends after the restore leaves forecasts too unsure for some hours, which costs reads: see the last column.
 A cluster that has another trained model, or has already learnt from readings under the same one, keeps its own. A backup of 0.1.0 has only the upload.

@@ -62,6 +62,7 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | 00dce6fa | 10004401 to 10004700 | 296 passed. 10004564, 10004639 and 10004677 failed the average alone, and do so on 902762ad too; they were not traced. 10004533 is [below](#false-alarms). |
 | 0816ab54 | 10004701 to 10005200 | 495 passed. 10005049 failed the average alone. 10005048 had sensors unread for up to 822 s, and was not traced. 10004832, 10005055 and 10005069 are [below](#false-alarms). |
 | 0816ab54 | 20900003 alone | Failed: [a lone server whose clock went back while it was off](bug-ages-after-wrong-clocks.md), which is open. |
+| 721742de | 10005201 to 10005450 | All 250 passed. |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 
