@@ -156,11 +156,8 @@ class ForgottenMoveTest implements Radio {
     }
 
     private Registered read(Sensor sensor) {
-        asked.runSeconds(10);
-        // The planner may read it unasked, and a gauge that has just repeated its sample is then left alone for a
-        // while.
+        asked.runSeconds(300);
         int earlier = answers;
-        asked.runSeconds(290);
         asked.demand(sensor);
         asked.runSeconds(2);
         if (answers == earlier) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StoredSampleAfterMoveTest implements Radio {
     private final TestCluster cluster = new TestCluster(5, 1);
     private long sampledMillis;
+    private long answeredMillis;
     private int answers;
 
     @ParameterizedTest
@@ -58,11 +59,12 @@ class StoredSampleAfterMoveTest implements Radio {
     }
 
     private Registered read(Sensor sensor) {
-        cluster.runSeconds(10);
-        // The planner may read it unasked, and a gauge that has just repeated its sample is then left alone for a
-        // while.
+        cluster.runSeconds(300);
+        // The planner may have just read it unasked, and a gauge that repeats its sample is then left alone for 30 s.
+        if (cluster.sim.nowMillis() - answeredMillis < 30_000) {
+            cluster.runSeconds(30);
+        }
         int earlier = answers;
-        cluster.runSeconds(290);
         cluster.demand(sensor);
         cluster.runSeconds(2);
         assertThat(answers).isGreaterThan(earlier);
@@ -79,6 +81,7 @@ class StoredSampleAfterMoveTest implements Radio {
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
         answers++;
+        answeredMillis = cluster.sim.nowMillis();
         done.accept(Reply.aged(4, cluster.sim.nowMillis() - sampledMillis));
     }
 }
