@@ -11,6 +11,6 @@
 
 **Test.** `SplitInPiecesTest.shouldGoOnWhileAChangeOfTheMapWaitsForIt` fails without the fix, for a kind and for a pause beside a dead server.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script at 20 Mbit/s: the change got its 200 and the split ended in 4 to 6 s, 2 of 2. With one of four servers down, new fault codes (2 tries), a pause (3) and a restore's first step (2) were sent while a shard was being copied. After each 200 no fault code verified, no paused sensor was read, and 100 sampled budgets were spent, respectively.
 
 **Cost.** Such a change still waits for the split, and gets a 503 if that takes over 30 s.

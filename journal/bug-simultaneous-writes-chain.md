@@ -10,7 +10,7 @@
 
 **Test.** `PrecedenceTest.shouldNotUndoAWriteByWayOfOneBetween` fails without the fix, for sensors and for the map, on one server and on two. In the tester's script, none of 78 bursts went back more than 39 ms.
 
-**Checked.** Not yet.
+**Checked.** A tester sent 66 runs of 30 or 60 writes, 4 or 10 ms apart, to one sensor or gateway through one of three real servers, 12 of them with the other two paused. The last acknowledged write was never undone by one sent more than 42 ms before it, by the sender's clock.
 
 **What is left.** By reading: between servers the order is known only to the time that the question takes to arrive. And a write leaves its own stamp, as before, if the other server does not answer within 250 ms, or started with a clock over 5 s behind.
 

@@ -19,6 +19,7 @@ But a history from before the move, imported after it, made 9 of 9 match at the 
 After the second fix, a tester moved docks in 11 ways on real servers, among them deletion, a change of kind and two steps of 8.9 m, and had each give a sample from before. 33 of 33 stayed unchecked after splits and a kill of all three servers, and 33 of 33 after a forced recovery; the 9 controls matched each time.
 After a restore 24 did. The other 9 matched: 6 were removed when the backup was taken and were registered again after the restore, and 3 took one of their two steps on each side of it.
 A folder of 0816ab54 kept 18 of 33 unchecked, but not those that it had deleted or moved a step. With a folder of 0.1.0, or a backup of either, only the 3 that moved afterwards were unchecked.
+A tester moved 30 of 40 sensors to another place or kind, and restored a backup into a new cluster: moved_at came back the same for all. When they were read again, none of the 20 that gave a sample from before the move had a reading, while the 10 with a later sample and the 10 that had not moved all had one.
 
 **The second fix.** Reading the code showed three more ways. A backup did not hold the time, a forced recovery dropped it, and each move was measured from the last place, so many of under 10 m carried a reading any distance.
 The time is now [state of its own](stays.md), which no forgetting of a reading touches. A backup has it as `moved_at`. Small moves are measured from where the last reading was taken, or else from where the first of them began.

@@ -10,6 +10,6 @@
 
 **Test.** `TwoDrainsTest` fails without the fix for four servers. With five, both drains are still accepted. In the tester's script, one of each pair got a 409, in 6 of 6 tries.
 
-**Checked.** Not yet.
+**Checked.** A tester reran the script on four real servers: of two drains sent at once, one got a 409 in 6 of 6 tries.
 
 **Cost.** None.
