@@ -7,7 +7,7 @@ record all that they send and get back while servers are killed, paused, cut off
 
 ## The runs
 
-Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 181. Those with `--load` had two. "Idle" is the mean share of a run's cores.
+Every run is here. Each had six cores of a 32-core machine, which did other work at a load average of up to 181. Those with `--load` had two, and run 25 had four. "Idle" is the mean share of a run's cores.
 The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,restore,mix:290`.
 
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Faults | Writes | Contacts | Broken |
@@ -35,15 +35,19 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 20 | a08ae3a4 | 6307 | 5 | `shard-loss,restore,recovery` | 5 | 23% | 8 | 3,575 | 9,204 | P36 (1) |
 | 21, started by the author of some fixes | dc7a26bf | 6308 | 5 | `each-rough,mix:120,recovery,shard-loss,restore,mix:60` | 12 | 25% | 89 | 11,731 | 22,131 | P36 (313) |
 | 22 | 0816ab54 | 6401 | 5 | Default | 33 | 22% | 303 | 36,065 | 50,155 | **P8 (1)**, P36 (1,069), P54 (1) |
+| 23, started by the author of some fixes | 721742de | 6404 | 5 | `mix:150,recovery,shard-loss,restore,lone:90,mix:60` | 13 | 20% | 91 | 12,290 | 18,802 | P36 (65), **P69 (1)** |
+| 24 | 2c43b72d | 6402 | 5 | Default | 35 | 23% | 310 | 37,353 | 42,958 | P29 (1), P36 (927), P54 (1) |
+| 25 | 2c43b72d | 6403 | 3 | Default; **gave up in the second `mix:200`** | 24 | 26% | 185 | 26,777 | 38,242 | P36 (1,185), **P50 (2)**, P54 (1) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
 **Run 22 listed sensors twice during a forced recovery,** in an answer that said it was incomplete. Guarantee 2 says "exactly once".
+**Run 25 never healed,** so it had no restore and no last reading of the whole registry. It was not run again.
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
 So are runs 19 and 20, on the two sets of fixes that came after run 18. No run had both.
 
-Runs 8 to 13 are by a second independent check, 14 to 21 by a third, and later ones by a fourth. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
+Runs 8 to 13 are by a second independent check, 14 to 21 by a third, 22 by a fourth, and later ones by a fifth. From run 9 on all but run 15 have `--races`. Runs 1 to 7 were judged with [a weaker P36](#reviews-of-changed-tests), so their "None" does not cover it.
 
 Two more were started. A trial of the new stages (c081d1c4, seed 1, three servers, `each-rough,export,rough:100,return`) shared crowded cores, and broke P29 (78), P36 (218) and P43 (8).
 One of seed 6203 on 7adc9066 was stopped after 9 s, before any fault, to wait for more fixes.
@@ -84,6 +88,9 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 20 | P3, P26, P34, P37 to P39, P52 to P54, P57 to P60, P78 |
 | 21 | P3, P26, P34, P38, P39, P52 to P54, P58 to P60, P78 |
 | 22 | P3, P34 |
+| 23 | P3, P26, P34, P38, P52 to P54, P58 to P60, P78 |
+| 24 | P3, P34 |
+| 25 | P3, P52, P53, P59, P62, P64, P71, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -91,7 +98,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
-| 1, 5, 9, 22 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
+| 1, 5, 9, 22, 24, 25 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
 | 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
 | 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
 | 1, 2, 8 on | P36 | 872 and 4,356 reads went through a gateway that the sensor had left; later, 2 to 3% of all reads. | **Open, and deliberate.** A former gateway [cancels its arm](bug-old-gateway-arm-budget.md), and a cancel is a read. From run 8 on none was shown, none was a fourth try, and none followed one that was answered outside faults. |
@@ -119,10 +126,15 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 15 | P28 | One page of 134,973 was incomplete, which is within the 0.1%. | It came within a second of the cluster's turning healthy, with no core idle. |
 | 16 | P4, P43 | A server had just woken from a short pause. It acknowledged a removal that changed nothing, and an abandoned registration that had come 10 ms before was then saved. | **[A bug](bug-unstamped-no-change-write.md), fixed after run 18.** The removal left no stamp. A directed run undid 31 of 534 after a pause of 0.85 s, and none of 438 without one. With the fix it was none of 409. |
 | 16 | P29 | Three pages were incomplete while another server was paused again and again. | As in runs 9, 10 and 12. Runs 17 to 19 came after [a fix for slow servers](bug-slow-server-spoils-answers.md), had that fault alone once each, and passed. |
-| 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **Open.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
-| 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **Open, not traced.** The cores were over half idle. |
+| 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **[A bug](bug-listing-from-cut-off-server.md), fixed before run 24 but for the largest listings.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
+| 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **[Open](bug-first-lost-packet.md).** The run was not traced, but a simulation shows the same. The cores were over half idle. |
 | 16 | P36 | Three of 3,771 cancels followed one that was answered. | Not traced; probably as in run 15. |
-| 22 | P8 | Of 148,358 searches, one city-wide listing had 12 sensors twice, and counted them twice. Every page said that it was incomplete. It began during `servers recover`, after the stuck shards had gone on and before they were reconciled. | **A bug.** A shard that goes on from a lagging replica still holds sensors that have since moved to another; ten of the twelve were in one bulk move just before the loss. Both shards answer as current and name no mover, so `Census` looks for no repeats. That is read from the record and the code. |
+| 22 | P8 | Of 148,358 searches, one city-wide listing had 12 sensors twice, and counted them twice. Every page said that it was incomplete. It began during `servers recover`, after the stuck shards had gone on and before they were reconciled. | **[A bug](bug-twice-during-recovery.md), fixed before run 23.** A shard that goes on from a lagging replica still holds sensors that have since moved to another; ten of the twelve were in one bulk move just before the loss. Both shards answer as current and name no mover, so `Census` looks for no repeats. That is read from the record and the code. |
+| 23 | P69 | With no fault, a follower of the map refused a new key 1.14 s after its acknowledgement. Other work shared the cores for part of the run, and they were then 1 to 3% idle. | **[A bug](bug-stalled-follower-keeps-keys.md), open,** which a lack of CPU probably set off. That server answered searches whole meanwhile. Nothing bounds how far its keys lag, and in a simulation one stalled loop keeps a revoked key for 3.5 s. |
+| 24 | P29 | One page of 15,060 was incomplete, 32 s after another server's death. The cores were half idle. | **[Open](bug-change-spoils-waiting-search.md).** That server had been marked as down 4 s before, and a change to a gateway was sent in the last 0.1 s of the search's wait. That is read from the record, and was not repeated. |
+| 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bug-half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
+| 25 | None | A deleted kind's empty shard was deleted on each server every 10 s, and came back each time: for the last two minutes, and after a restart. Another did so for 30 s. | **Open, with no test.** Only lines in the log were seen to come of it. By reading, each server deletes at its own moment, and the other two then install the replica again. |
+| 25 | P27 | One count of 27,083 took 1.13 s with no wait, which is within the 0.1%. | A lack of CPU: no core was idle. |
 
 ## What earlier checks saw once
 
@@ -161,7 +173,7 @@ On run 8's record it caught 126 of 133. The other seven had no material, five of
 
 ## Reviews of changed tests
 
-Each change was reviewed by a model that had not written it. Only `HeldUpLimitsTest`, the driver's excuse for a stall and the burn's first four were also run, the burn on seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
+Each change was reviewed by a model that had not written it. Only `HeldUpLimitsTest`, the driver's excuse for a stall, the two tests' `read` and the burn's first four were also run, the burn on seeds 10600014, 10900026 and 13000001 to 13000090 on c081d1c4,
 in a copy without the changes to removals and clocks. The rest were read.
 
 | Change | Verdict | How |
@@ -194,6 +206,8 @@ in a copy without the changes to removals and clocks. The rest were read.
 | `BackupFilesTest` has a proxy refuse the step that spends the budgets | As strict on gateways | The same step fails, and the assertion is the same. As reviewed, no test was left in which a server refuses a `highest_seq` of 2^52. |
 | `BackupTest` expects a damaged model to change nothing | Stricter | A restore that halts half-way is now in `InterruptedRestoreTest`. A cut file must still leave an unfinished restore unfinished. |
 | `WipedSurvivorTest` splits a helper | As strict | The steps and their order are the same. |
+| `read` in `StoredSampleAfterMoveTest` and `ForgottenMoveTest` counts the planner's reads | **Weaker**; mended | Any read in 292 s passed, so no search had to read a moved gauge, and its old sample did not have to come as late as 300 s. One call of 30 needed a change: the planner had read at 272 s, and a gauge that repeats its sample is left alone for 30 s. The mend keeps the old guard, and waits those 30 s only after such a read. |
+| A tester's script for [changes of the map](bug-shard-goes-by-old-map.md) goes on after a 503 | As strict | A 200 during the cut meets the same checks. A 503 must say that the change is saved, and come again on a repeat. Those two are its evidence: its later searches follow a healed cut, so the shard has heard by then. The codes change 4 s into a cut and not 13 s, and again on the repeat. |
 
 ## Promises that the check never exercises, or barely
 
