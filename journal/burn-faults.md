@@ -63,6 +63,8 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | 0816ab54 | 10004701 to 10005200 | 495 passed. 10005049 failed the average alone. 10005048 had sensors unread for up to 822 s, and was not traced. 10004832, 10005055 and 10005069 are [below](#false-alarms). |
 | 0816ab54 | 20900003 alone | Failed: [a lone server whose clock went back while it was off](bug-ages-after-wrong-clocks.md), which is open. |
 | 721742de | 10005201 to 10005450 | All 250 passed. |
+| Builds before 2c43b72d | From 20900001 on, in small batches | Restored blank models had lost their version, and 20900017 showed [an unsaved founder](bug-unsaved-founder-strands-shard.md). Both are fixed. |
+| 2c43b72d | 10006001 to 10007500 | 1,492 passed. 10006755: [a group that was never founded](bug-half-founded-group.md), since fixed. 10006636, 10006741, 10006865 and 10007451 failed the average alone, and were not traced. 10006394 and 10006438 are [below](#false-alarms), and 10006705 failed as the second did. |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 
@@ -73,7 +75,9 @@ A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a 
 | 10600014 | It failed on an early form of the oracles, and passes on 491b02c8 and on the commit before e467b011. A private plan of restores and removals gave the same failure in 2 of 16 seeds. In both, a sensor's removal was acknowledged, the lab waited for a second removal before it put both again, and a restore brought the first back meanwhile. The manual says that it does. | Allows a removed sensor if a restore ended after its removal began. Seeds with restores remove two at a time again. |
 | 10700024 | Run again on the commit before e467b011, with its probes counted each 100 s. Some shard had a leader for about 2,560 s of the 4,200, and about 2,160 s of that lay within 780 s after a recovery. Sensors without arms were read 260 s after each, then at 910 s if they got so far, and then each 130 s: as soon as their ledgers allow. | Unchanged, so such seeds still fail. Three more did: the ledgers of 10003587 allow 7.7 contacts an hour, and it had 7.6 against a floor of 9.0; 10003673 had 7.1 against 7.4; 10003543 had 5.3 against 6.0. A floor of three quarters of what the ledgers allow passed them. An independent check found it weaker, since a bug that keeps shards leaderless would lower its own bar, and it was dropped. |
 | 10003432 | After four misses a sensor gets a plain read, which leaves its arm alive. The arm then reported under its old number. The leader drops such a report, and no answer showed it. | Unchanged. It takes any probe that a sensor hears for the end of its arm, and the contact log does not say which probes carry one. |
-| 10004533 | On 00dce6fa, a recovery named a sensor as missing that the last backup lacked, so restores never made answers whole. The backup was right: the lab had removed that sensor 114 s before. Its editor must have put it again in the 10 s before the disaster, though that write was not logged. | Unchanged. The simulated operator only restores, and never registers a missing sensor again. |
+| 10004533 | On 00dce6fa, a recovery named a sensor as missing that the last backup lacked, so restores never made answers whole. The backup was right: the lab had removed that sensor 114 s before. Its editor was thought to have put it again, but its writes were not logged; see 10006438. | Unchanged. The simulated operator only restores, and never runs `restore --abandon`. |
 | 10005069 | As 10004533, by its trace. The restores also brought back a sensor that had been removed since the backup, as the manual says that they do. | Unchanged. Its editor spares removals only if the plan has a restore, and here a disaster called for one. |
+| 10006438 | As those two, but run again with the editor's writes logged. The sensor had been removed ten minutes before, and was not put again. Both directory groups and three shards were then lost whole. By reading, a shard still knew that it had moved away, and nothing knew of its removal, so the recovery named it as missing. That errs on the safe side, and `restore --abandon` ends it. | Unchanged |
+| 10006394 | By its trace: the plan destroyed all three members, counting a lost server that was about to return as a survivor. No cluster was left, and the simulated operator did not create one. | Unchanged |
 | 10004832 | Sensors 42 and 109 went unread for 836 s of health. Run again with each debt logged: after a recovery both were placed anew with a lost ledger, which began their 650 s again, as the manual says of sensors that are registered later. | Unchanged. It allows one such wait after a recovery. |
 | 10005055 | By its trace: two servers swapped addresses while one was being written off. That one had founded the cluster and has no seeds, so neither side had an address at which to find the other. It served nothing, and the others had a leader for every group. | Unchanged. The simulated operator gives no new seeds there. |

@@ -10,6 +10,8 @@
 
 Each version ran with its own lab, whose checker is stricter now. That runs on other cores than the servers, whose CPU alone is counted.
 
+No figure includes the fixes after 0816ab54. Each of their files says what it should cost.
+
 **Not traced:**
 
 - Which fixes take the 18%. No profile was made.

@@ -22,6 +22,8 @@ None is a find: each was read from the code, or seen once.
 | Restores | A spare keeps the learnt model of an earlier backup, and says nothing. Whether a kind has learnt anything is judged by its first shard alone. |
 | | A restore passes over a key whose name exists, and says nothing. |
 | Certificates | `credentials retire` does not warn of machines on shared certificates. One answer was incomplete while the authority was replaced, on a crowded machine. |
+| Kinds | The replicas of a deleted kind's shard were deleted and came back every 10 s, in one run. Only the logs showed it. A change to a gateway that races a kind's deletion may wait 30 s, if a server is down. |
+| Import | Importing the API's own listing of sensors keeps `moved_at` and `version` as attributes. The summary says so. |
 
 ## Leads that were no bug
 
