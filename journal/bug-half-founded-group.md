@@ -12,6 +12,7 @@ A group that is not yet created was planned again only if one of its servers was
 
 **Test.** `HalfFoundedGroupTest` fails without the fix. The seed passes with it, and is in `lab/failed-seeds.txt`.
 
-**Checked.** Not yet.
+**Checked.** An independent check read it, and started copies of run 25's folders three times under writes and listings: left alone, with a kill of all as the new group appeared, and with the map's leader paused. The split ended each time,
+the last probably by the older rule. All 248 acknowledged writes were there, and 60 complete listings lacked nothing. It did not try a new kind, or a recovery's replacements.
 
 **Cost.** Such a split takes 30 s longer than the faults. The map's leader looks through its groups once more in each round.
