@@ -10,6 +10,6 @@
 
 **Test.** `RevocationTest.shouldNotAnswer401ToABulkWriteThatHasSavedRows` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester replaced the token through another of three real servers during 7 bulk loads of sensors and 5 of models. Nine got the 503, five of them with rows saved, and three got a 200 with every row saved. None got a 401. In the script that showed the bug, 3 of 3 loads got the 503.
 
 **Cost.** None is known. The Java client repeats after a 503, and so reports the 401 of its repeat: as after any repeat, an earlier try may have saved rows.

@@ -10,6 +10,6 @@
 
 **Test.** `CredentialsTest.aCertificateWithAnothersKeyIsNeitherLoadedNorTakenUp` fails without the fix.
 
-**Checked.** Not yet.
+**Checked.** A tester gave three running servers and a gateway six bad keys in turn: another role's, RSA, P-384, Ed25519, a cut one, and a wrong one before the right one. Each process logged each and kept its credentials, the cluster stayed healthy, and all took up a good file afterwards. With another role's key, a new server and a new gateway refused to start. The script that showed the bug passed.
 
 **Cost.** One signature at each load.

@@ -13,5 +13,6 @@ The list at first lacked a gateway that another cluster's backup had as paused, 
 **Test.** `RestoreMishapsTest.aTakeOverThatIsRunAgainResumesNoGatewayThatTheOperatorPaused` and `aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot` fail without the list. `aTakeOverResumesAGatewayThatAnEarlierBackupHadAsPaused` fails without the last part. `RestoreAccessTest` has the cluster's own backup.
 
 **Checked.** On a real server, after a restart, `--old-cluster-stopped` left paused the two gateways that a tester had paused, and resumed the other three, one with a changed address. A second run left alone one that was paused in between. It also left paused a gateway that only an earlier backup had paused, in 2 runs of 2; that is mended above.
+On three real servers, twice, a tester restored an earlier backup and took over with a later one. Gateways that only the earlier one had paused were resumed, also after a change of rate. Those that the later one had paused, or that the operator had paused on the spare, stayed paused, also when the takeover was run again. The script that showed the gateway left paused passed.
 
 **Cost.** A field in the map, and `POST /v1/restores/current/gateways`. A gateway that an earlier, unreleased build paused is not on the list, so the operator must resume it.

@@ -11,6 +11,6 @@ But the test for that showed `reads_left` as 2, where no read was allowed for mi
 
 **Test.** `SecondClusterTest.shouldCountItAsSpentHoweverLongAgoTheSensorWasRemoved` checks the figure, which failed before the fix, and the contacts, which did not.
 
-**Checked.** Not yet.
+**Checked.** On a spare of three real servers, a tester removed 6 restored sensors while their gateway was held, took over, and registered them again 280 s later, three of them at another place. Each showed `reads_left` 0, and a search contacted none. The run was not repeated without the fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@
 
 **Test.** `MapChangeInShardsTest.shouldRestoreAReadingThatOnlyAWidenedKindAllows` fails without the fix. In the tester's script, all 40 gauges kept their readings in 12 of 12 restores.
 
-**Checked.** Not yet.
+**Checked.** A tester restored 40 gauges into three real servers four times, with a wider range and other fault codes; two read -99, a fault code of the built-in kind. In three of the restores one server was paused again and again. All 40 kept their values each time. So they did in 6 of 6 restores by the script that showed the bug, which was stopped early for time.
 
 **Cost.** That of the other fix.

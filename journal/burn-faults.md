@@ -65,6 +65,7 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 | 721742de | 10005201 to 10005450 | All 250 passed. |
 | Builds before 2c43b72d | From 20900001 on, in small batches | Restored blank models had lost their version, and 20900017 showed [an unsaved founder](bug-unsaved-founder-strands-shard.md). Both are fixed. |
 | 2c43b72d | 10006001 to 10007500 | 1,492 passed. 10006755: [a group that was never founded](bug-half-founded-group.md), since fixed. 10006636, 10006741, 10006865 and 10007451 failed the average alone, and were not traced. 10006394 and 10006438 are [below](#false-alarms), and 10006705 failed as the second did. |
+| 8d93ad75 | 10008001 to 10009500 | 1,487 passed. 10008824 and 10009144 had [ages too young](bug-ages-after-wrong-clocks.md) after a server with no other to ask had started with a wrong clock. 10009373 ended with the map [waiting for the operator](bug-power-cut-needs-operator.md) after a wipe; why it waited was not traced. 10008466 and 10009153 failed with the messages of [10006438](#false-alarms). 10008512 and 10009036 had a sensor unread for 829 and 782 s. 10008030, 10008559, 10008779, 10008799, 10009213 and 10009304 failed the average alone. Those last ten were not traced. |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 
