@@ -38,6 +38,8 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 23, started by the author of some fixes | 721742de | 6404 | 5 | `mix:150,recovery,shard-loss,restore,lone:90,mix:60` | 13 | 20% | 91 | 12,290 | 18,802 | P36 (65), **P69 (1)** |
 | 24 | 2c43b72d | 6402 | 5 | Default | 35 | 23% | 310 | 37,353 | 42,958 | P29 (1), P36 (927), P54 (1) |
 | 25 | 2c43b72d | 6403 | 3 | Default; **gave up in the second `mix:200`** | 24 | 26% | 185 | 26,777 | 38,242 | P36 (1,185), **P50 (2)**, P54 (1) |
+| 26 | 8d93ad75 | 6405 | 5 | Default | 33 | 24% | 309 | 36,030 | 47,444 | P36 (1,173), **P55 (2)**, P77 (9) |
+| 27 | 8d93ad75 | 6406 | 3 | Default | 30 | 21% | 319 | 33,449 | 37,363 | P36 (814), P52 (146) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -91,6 +93,8 @@ P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complet
 | 23 | P3, P26, P34, P38, P52 to P54, P58 to P60, P78 |
 | 24 | P3, P34 |
 | 25 | P3, P52, P53, P59, P62, P64, P71, P78 |
+| 26 | P3 |
+| 27 | P3, P34, P53, P59, P62, P78 |
 
 P52 has cases only if a cluster is not yet healthy 10 s after all its servers listen again.
 
@@ -135,6 +139,9 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bug-half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
 | 25 | None | A deleted kind's empty shard was deleted on each server every 10 s, and came back each time: for the last two minutes, and after a restart. Another did so for 30 s. | **Open, with no test.** Only lines in the log were seen to come of it. By reading, each server deletes at its own moment, and the other two then install the replica again. |
 | 25 | P27 | One count of 27,083 took 1.13 s with no wait, which is within the 0.1%. | A lack of CPU: no core was idle. |
+| 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Open, not traced, and with no test.** |
+| 26 | P77 | Nine sensors were read again after 4.9 s, just after the start, with no core idle. | Probably as in run 14. The author of some fixes judged this row and its neighbours. |
+| 27 | P52 | After a kill of all, 146 pages within 1.5 s were not whole, over 10 s after every server listened. | Probably a lack of CPU, as in runs 14 and 15: no core was idle. |
 
 ## What earlier checks saw once
 
