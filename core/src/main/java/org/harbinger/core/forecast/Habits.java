@@ -12,6 +12,11 @@ public final class Habits {
         return SensorModel.decode(kind, model).track.lastMillis > millis ? model : alone(kind, model);
     }
 
+    /** As {@link #alone}, but a model stays whole if a sensor of this capacity can have measured its last value. */
+    public static byte[] aloneUnlessPossible(Kind kind, byte[] model, int capacity) {
+        return kind.accepts(SensorModel.decode(kind, model).track.value, capacity) ? model : alone(kind, model);
+    }
+
     /** Whether it is the model that a sensor starts with. */
     public static boolean isBlank(Kind kind, byte[] model) {
         SensorModel blank = new SensorModel(kind);

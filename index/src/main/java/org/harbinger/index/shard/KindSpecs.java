@@ -16,9 +16,16 @@ public final class KindSpecs {
                 .setMin(kind.min())
                 .setMax(kind.max())
                 .setHasFaultCodes(true)
+                .setJudgesModels(true)
                 .addAllFaultCodes(kind.faultCodes())
                 .setVersion(mapVersion)
                 .build();
+    }
+
+    /** Whether a shard that holds {@code held} takes {@code offered}. An upgrade need not raise the map's version. */
+    static boolean replaces(KindSpec offered, KindSpec held) {
+        return offered.getVersion() > held.getVersion()
+                || (offered.getVersion() == held.getVersion() && offered.getJudgesModels() && !held.getJudgesModels());
     }
 
     static Kind kind(KindSpec spec) {

@@ -342,6 +342,9 @@ final class Registrar {
             model = Habits.aloneUnlessReadAfter(
                     state.contents.kind(), model, state.stays.get(slot).getSinceMs());
         }
+        if (state.kindSpec.getJudgesModels()) {
+            model = Habits.aloneUnlessPossible(state.contents.kind(), model, table.capacity(slot));
+        }
         state.contents.forecaster().uploadModel(slot, model);
         if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {
             table.setFlag(slot, SensorTable.OUTDATED, false);

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
@@ -220,6 +221,21 @@ public final class ShardState {
     void forgetImpossibleReading(int slot) {
         if (table.seq(slot) != 0 && !contents.kind().accepts(table.value(slot), table.capacity(slot))) {
             forgetReadings(slot);
+        } else if (kindSpec.getJudgesModels()) {
+            // An uploaded history, or the model in a backup, can end in a value that no reading here has had.
+            double last = contents.forecaster().lastValue(slot);
+            if (!Double.isNaN(last) && !contents.kind().accepts(last, table.capacity(slot))) {
+                keepOnlyHabits(slot);
+            }
+        }
+    }
+
+    /** Takes a later description of the kind that judges values as the present one does. */
+    void restate(KindSpec kind) {
+        boolean judgedModels = kindSpec.getJudgesModels();
+        kindSpec = kind;
+        if (!judgedModels && kind.getJudgesModels()) {
+            IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::forgetImpossibleReading);
         }
     }
 

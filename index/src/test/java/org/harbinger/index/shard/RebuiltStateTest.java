@@ -198,10 +198,11 @@ class RebuiltStateTest {
         return sensors;
     }
 
-    private static ShardState opened() {
+    private ShardState opened() {
         KindSpec.Builder kind = KindSpec.newBuilder()
                 .setName("bike-dock")
                 .setFamily(Family.COUNT.ordinal())
+                .setJudgesModels(currentRules)
                 .setMax(100);
         ShardState state = ShardImage.empty(
                         Open.newBuilder().setKind(kind).setToCell(Cells.END).build())

@@ -1,0 +1,24 @@
+# A declared fault code stayed a predicted match
+
+**How it showed.** A dock's imported history ended in 888. The operator then made 888 a fault code, and the dock stayed a predicted
+match for "at least 5 bikes". A dock that had been *read* as 888 turned unchecked, as it should, until the cluster's own backup was
+restored and gave it its model back.
+
+**Cause.** A shard judged only a sensor's last reading when its kind or capacity changed. The forecast rests on the last value in the
+sensor's model, which an upload or a restore can set without any reading. An upload was checked against the kind's range, but not
+against its fault codes or the sensor's capacity.
+
+**Options.**
+
+- Hide such a model when a search reads it. That needs no new rule in the log, but the next real reading would be learnt as a step
+  from 888, and would spoil the sensor's habits.
+- Drop the value whenever a state is built. A replica that replays an old log would then drop it at the change of the kind, while one
+  that opens an old snapshot has learnt later readings on top of it. Their models would differ for good.
+- Drop it at one entry of the log. This was chosen.
+
+**Fix.** `KindSpec.judges_models` says that a shard judges a model's last value as it does a reading: at an upload, at an arrival,
+and when the kind or the capacity changes. The sensor keeps its habits, and is unchecked until it is read. A shard of an earlier release
+lacks the field, so its log applies as it did. Its first leader after the upgrade logs the kind again with the field set, and every
+replica drops the impossible values there.
+
+**Tests.** `ImpossibleModelValueTest` has the four ways in, and `RebuiltStateTest` now runs under the new rule as well.
