@@ -26,6 +26,7 @@ export function answer(verified, changes) {
     candidates: verified,
     rejected: [],
     counts: { in_scope: length, verified_match: length, predicted_match: 0, unchecked: 0, rejected: 0 },
+    kind_max_age_s: 3600,
     complete: true,
     missing: [],
     next: null,

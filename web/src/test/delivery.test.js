@@ -33,6 +33,37 @@ for (const [value, label] of /** @type {const} */ ([
   });
 }
 
+test("a verification falls back on its forecast only within the kind's max_age_s, or the query's", () => {
+  /** @type {(kindMaxAgeS: number | undefined, max_age_s?: number) => string} */
+  const after20s = (kind_max_age_s, max_age_s) => {
+    const kept = answer([dock(1, 9, { probability: 0.99, verified_until_ms: 5000 })], { kind_max_age_s });
+    demoteExpired({ ...QUERY, max_age_s }, kept, 20_000);
+    return kept.candidates[0].label;
+  };
+  assert.deepEqual([after20s(20), after20s(19, 20)], ["predicted-match", "predicted-match"]);
+  assert.deepEqual([after20s(19), after20s(20, 19), after20s(undefined)], ["unchecked", "unchecked", "unchecked"]);
+});
+
+test("with reject_below=0, an unlikely sensor whose verification has run out is unchecked", () => {
+  const kept = answer([dock(1, 9, { probability: 0.01, verified_until_ms: 0 })]);
+  demoteExpired({ ...QUERY, reject_below: 0 }, kept, 1);
+  assert.equal(kept.candidates[0].label, "unchecked");
+});
+
+for (const [change, kind, earlier, later] of /** @type {const} */ ([
+  ["has moved", QUERY.kind, {}, { lat: 1 }],
+  ["has changed its kind", "air-monitor", {}, {}],
+  ["may have moved", QUERY.kind, { lat: undefined }, { lat: undefined }],
+])) {
+  test(`an overtaken answer shows no reading of a sensor that ${change}`, () => {
+    const delivery = new Delivery();
+    const slow = delivery.begin();
+    delivery.deliver(delivery.begin(), { ...QUERY, kind }, answer([dock(8, 19, later)]));
+    const [shown] = delivery.deliver(slow, QUERY, answer([dock(7, 9, earlier)])).candidates;
+    assert.deepEqual([shown.reading, shown.label], [undefined, "unchecked"]);
+  });
+}
+
 test("with its memory full, it leaves out the readings that it cannot prove current", () => {
   const delivery = new Delivery(1);
   const slow = delivery.begin();

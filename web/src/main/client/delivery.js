@@ -3,7 +3,6 @@ import { nowMs } from "./clock.js";
 
 const VERIFIED_MS = 5000;
 const DEFAULT_CONFIDENCE = 0.9;
-const DEFAULT_REJECT_BELOW = 0.1;
 
 /**
  * Keeps the freshness and sequence promises for one user, by the method that the Java client's `Delivery` explains.
@@ -12,7 +11,7 @@ const DEFAULT_REJECT_BELOW = 0.1;
 export class Delivery {
   /** @type {Set<number>} */
   #underWay = new Set();
-  /** @type {Map<string, {reading: Reading, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
+  /** @type {Map<string, {reading: Reading, kind: string, lat?: number, lon?: number, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
   #shown = new Map();
   #lastTicket = 0;
   #forgottenThroughTicket = 0;
@@ -58,21 +57,28 @@ export class Delivery {
    * @param {Candidate} candidate
    */
   #keepRising(ticket, query, candidate) {
-    const { id, reading } = candidate;
+    const { id, reading, lat, lon } = candidate;
     if (!reading) return;
-    const before = this.#shown.get(id)?.reading;
+    const before = this.#shown.get(id);
     if (!before && ticket <= this.#forgottenThroughTicket) {
-      delete candidate.reading;
-      delete candidate.verified_until_ms;
-    } else if (!before || before.seq < reading.seq) {
+      withholdReading(candidate);
+    } else if (!before || before.reading.seq < reading.seq) {
       this.#shown.delete(id);
-      this.#shown.set(id, { reading: { ...reading }, lastTicket: this.#lastTicket });
-    } else if (before.seq > reading.seq) {
+      this.#shown.set(id, { reading: { ...reading }, kind: query.kind, lat, lon, lastTicket: this.#lastTicket });
+    } else if (before.reading.seq > reading.seq) {
+      const samePlace = lat !== undefined && lon !== undefined && before.lat === lat && before.lon === lon;
+      if (!samePlace || before.kind !== query.kind) return withholdReading(candidate);
       // The later reading is younger, so it verifies the row for at least as long, if it matches.
-      candidate.reading = { ...before };
-      if (!inRange(query, before.value)) delete candidate.verified_until_ms;
+      candidate.reading = { ...before.reading };
+      if (!inRange(query, before.reading.value)) delete candidate.verified_until_ms;
     }
   }
+}
+
+/** @param {Candidate} candidate */
+function withholdReading(candidate) {
+  delete candidate.reading;
+  delete candidate.verified_until_ms;
 }
 
 /**
@@ -88,7 +94,8 @@ export function demoteExpired(query, answer, atMs = nowMs()) {
   );
   for (const candidate of expired) {
     const ageMs = VERIFIED_MS + atMs - (candidate.verified_until_ms ?? atMs);
-    const predicted = ageMs <= (query.max_age_s ?? Infinity) * 1000 && isPredicted(query, candidate.probability);
+    const maxAgeMs = (query.max_age_s ?? answer.kind_max_age_s ?? 0) * 1000;
+    const predicted = ageMs <= maxAgeMs && isPredicted(query, candidate.probability);
     candidate.label = predicted ? "predicted-match" : "unchecked";
     if (!predicted) candidate.reason = "not-waited";
     delete candidate.verified_for_ms;
@@ -120,10 +127,8 @@ export function onlyCounted({ counts, candidates }) {
  * @param {Query} query
  * @param {number | null} probability
  */
-function isPredicted({ confidence = DEFAULT_CONFIDENCE, reject_below }, probability) {
-  if (probability === null) return false;
-  const unlikelyButKept = reject_below === 0 && probability < DEFAULT_REJECT_BELOW;
-  return (probability >= confidence && confidence < 1) || unlikelyButKept;
+function isPredicted({ confidence = DEFAULT_CONFIDENCE }, probability) {
+  return probability !== null && probability >= confidence && confidence < 1;
 }
 
 /**

@@ -42,7 +42,8 @@ export class HarbingerClient {
     const isComplete = (/** @type {Answer} */ body) => requireRows(query, body).complete;
     const ticket = this.#delivery.begin();
     try {
-      const { body, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
+      const { body, headers, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
+      body.kind_max_age_s = Number(headers.get("harbinger-max-age")) || 0;
       for (const candidate of /** @type {Answer} */ (body).candidates) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
       }

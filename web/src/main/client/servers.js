@@ -38,7 +38,7 @@ export class Unanswered extends HarbingerError {
  * @property {(body: any) => boolean} isComplete throws if the body is no answer at all
  * @property {AbortSignal} [signal]
  */
-/** @typedef {{server: number, body: any, complete: boolean, sentMs: number}} Arrival */
+/** @typedef {{server: number, body: any, headers: Headers, complete: boolean, sentMs: number}} Arrival */
 /** @typedef {{server: number, error: HarbingerError, unreachable?: boolean}} Failure */
 
 /**
@@ -186,7 +186,7 @@ export class Servers {
       this.#heardMs[server] = performance.now();
       if (response.ok) {
         const body = await jsonOf(response);
-        return { server, body, complete: isComplete(body), sentMs };
+        return { server, body, headers: response.headers, complete: isComplete(body), sentMs };
       }
       const { detail = `${url} answered ${response.status}`, parameter } = await jsonOf(response).catch(() => ({}));
       return { server, error: new HarbingerError(response.status, detail, parameter) };

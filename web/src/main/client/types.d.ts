@@ -59,6 +59,8 @@ export interface Answer {
   counted_for_ms?: number;
   /** Added by the client: when those matches end, on the clock of `nowMs`. */
   counted_until_ms?: number;
+  /** Added by the client: the kind's `max_age_s`, past which a verification cannot fall back on its forecast. */
+  kind_max_age_s?: number;
   complete: boolean;
   missing: [west: number, south: number, east: number, north: number][];
   next: string | null;

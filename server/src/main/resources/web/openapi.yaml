@@ -33,17 +33,19 @@ paths:
         - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
         - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
         - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified."}
-        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is a predicted match with its low probability."}
+        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
         - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The kind's by default; a stricter one spends the app's allowance for verification."}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
         - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
         - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
         - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name and attributes."}
         - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
-        - {name: where.KEY, in: query, schema: {type: string}, description: "Only sensors whose attribute KEY has this value, as in where.accessible=yes. With several, all must hold. They are compared exactly."}
+        - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
       responses:
         "200":
           description: The answer, or one page of it
+          headers:
+            Harbinger-Max-Age: {schema: {type: integer}, description: "The kind's max_age_s. A verified match that has run out may fall back on its forecast until its reading is this old, or as old as the search's own max_age_s."}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Answer"}}
             application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param sentAtMillis Unix time; the HTTP layer sets it again as it sends
  * @param countedUntilNanos if {@code counts} has verified matches that are not among the rows: the moment until which
  *     they are all taken as verified
+ * @param kindMaxAgeSeconds the kind's {@code max_age_s}; 0 if it is unknown, and then no forecast is trusted after a
+ *     verification has run out
  */
 public record Answer(
         Counts counts,
@@ -24,7 +26,8 @@ public record Answer(
         List<Area.Box> missing,
         @Nullable String nextCursor,
         long sentAtMillis,
-        OptionalLong countedUntilNanos) {
+        OptionalLong countedUntilNanos,
+        int kindMaxAgeSeconds) {
 
     public Answer(
             Counts counts,
@@ -34,13 +37,14 @@ public record Answer(
             List<Area.Box> missing,
             @Nullable String nextCursor,
             long sentAtMillis) {
-        this(counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.empty());
+        this(counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.empty(), 0);
     }
 
     /**
      * Relabels, in place, each verified row that has run out by {@code nowNanos}, as {@code query} would label its
-     * forecast. A row that the forecast would reject stays a candidate, unchecked. Matches that are only counted
-     * become unchecked together, since their forecasts are not here.
+     * forecast. A row that the forecast would reject stays a candidate, unchecked, and so does one whose reading is
+     * older than {@code max_age_s}. Matches that are only counted become unchecked together, since their forecasts are
+     * not here.
      *
      * @return this answer with counts to match
      */
@@ -48,7 +52,9 @@ public record Answer(
         Counts updated = counts;
         for (int row = 0; row < rows.size(); row++) {
             // Later pages carry the first page's counts, which need not include this row as verified.
-            if (rows.demoteIfExpired(row, query, nowNanos) && query.cursor() == null && updated.verifiedMatch() > 0) {
+            if (rows.demoteIfExpired(row, query, kindMaxAgeSeconds, nowNanos)
+                    && query.cursor() == null
+                    && updated.verifiedMatch() > 0) {
                 updated = updated.plus(Label.VERIFIED_MATCH, -1).plus(rows.label(row), 1);
             }
         }
@@ -58,7 +64,8 @@ public record Answer(
             updated = updated.plus(Label.VERIFIED_MATCH, -unlisted).plus(Label.UNCHECKED, unlisted);
             until = OptionalLong.empty();
         }
-        return new Answer(updated, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, until);
+        return new Answer(
+                updated, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, until, kindMaxAgeSeconds);
     }
 
     /** This answer, whose verified matches that are counted and not listed may run out at {@code nanos}. */
@@ -68,15 +75,46 @@ public record Answer(
             return this;
         }
         return new Answer(
-                counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.of(nanos));
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                OptionalLong.of(nanos),
+                kindMaxAgeSeconds);
     }
 
     /** This answer, with no word on whether the sensors of some areas are in it. */
     public Answer lacking(List<Area.Box> areas) {
-        return new Answer(counts, expectedMatches, rows, false, areas, nextCursor, sentAtMillis, countedUntilNanos);
+        return new Answer(
+                counts,
+                expectedMatches,
+                rows,
+                false,
+                areas,
+                nextCursor,
+                sentAtMillis,
+                countedUntilNanos,
+                kindMaxAgeSeconds);
+    }
+
+    public Answer withKindMaxAgeSeconds(int seconds) {
+        return new Answer(
+                counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, countedUntilNanos, seconds);
     }
 
     public Answer sentAt(long unixMillis) {
-        return new Answer(counts, expectedMatches, rows, complete, missing, nextCursor, unixMillis, countedUntilNanos);
+        return new Answer(
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                unixMillis,
+                countedUntilNanos,
+                kindMaxAgeSeconds);
     }
 }

@@ -161,9 +161,14 @@ public record Query(
         }
     }
 
-    /** The label of a sensor that stopped being verified so long ago. It stays a candidate, whatever its forecast. */
-    public Label labelOnExpiry(float probability, long agoNanos) {
-        boolean tooOld = maxAgeSeconds != null && Reading.VERIFIED_NANOS + agoNanos > maxAgeSeconds * 1_000_000_000L;
+    /**
+     * The label of a sensor that stopped being verified so long ago. It stays a candidate, whatever its forecast.
+     *
+     * @param kindMaxAgeSeconds the kind's {@code max_age_s}, which applies unless this query has its own
+     */
+    public Label labelOnExpiry(float probability, long agoNanos, int kindMaxAgeSeconds) {
+        long limitSeconds = maxAgeSeconds == null ? kindMaxAgeSeconds : maxAgeSeconds;
+        boolean tooOld = Reading.VERIFIED_NANOS + agoNanos > limitSeconds * 1_000_000_000L;
         return !tooOld && labelFor(probability) == Label.PREDICTED_MATCH ? Label.PREDICTED_MATCH : Label.UNCHECKED;
     }
 
@@ -173,10 +178,6 @@ public record Query(
         if (probability >= (float) confidence && confidence < 1) {
             return Label.PREDICTED_MATCH;
         }
-        if (probability < (float) rejectBelow) {
-            return Label.REJECTED;
-        }
-        boolean unlikelyButKept = rejectBelow == 0 && probability < (float) DEFAULT_REJECT_BELOW;
-        return unlikelyButKept ? Label.PREDICTED_MATCH : Label.UNCHECKED;
+        return probability < (float) rejectBelow ? Label.REJECTED : Label.UNCHECKED;
     }
 }

@@ -29,7 +29,9 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                 rows.id(row),
                 Double.isNaN(rows.distanceMeters(row)) ? "" : Math.round(rows.distanceMeters(row)),
                 rows.label(row) == Label.VERIFIED_MATCH
-                        ? new Table.Late(WireNames.of(Label.PREDICTED_MATCH).length(), () -> labelNow(rows, row))
+                        ? new Table.Late(
+                                WireNames.of(Label.PREDICTED_MATCH).length(),
+                                () -> labelNow(rows, row, pages.getFirst().kindMaxAgeSeconds()))
                         : label(rows, row),
                 Float.isNaN(rows.probability(row)) ? "" : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
                 rows.hasReading(row) ? rows.value(row) : "",
@@ -53,8 +55,8 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                 first.expectedMatches());
     }
 
-    private String labelNow(Rows rows, int row) {
-        rows.demoteIfExpired(row, query, nanoTime.getAsLong());
+    private String labelNow(Rows rows, int row, int kindMaxAgeSeconds) {
+        rows.demoteIfExpired(row, query, kindMaxAgeSeconds, nanoTime.getAsLong());
         return label(rows, row);
     }
 

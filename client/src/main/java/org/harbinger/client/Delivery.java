@@ -18,16 +18,22 @@ import org.harbinger.api.Rows;
  *
  * <p><b>Sequence numbers never go back.</b> Reads are linearizable, so a request that leaves after an answer arrived
  * sees all that the answer showed. Only a request that was already under way can bring something older. So an answer's
- * readings are remembered just until those requests end, and they replace any older ones that turn up. Requests that do
+ * readings are remembered just until those requests end, and they replace any older ones that turn up. A reading belongs
+ * to the kind and place that it was shown with, so a row that has or may have another shows no reading. Requests that do
  * not overlap cost nothing. If the memory fills, the oldest readings are forgotten, and the requests that needed them
  * show no reading that cannot be proved current.
  */
 public final class Delivery {
-    /** About 40 MB. */
+    /** About 45 MB. */
     private static final int MAX_REMEMBERED = 250_000;
 
     /** {@code lastTicket} is the last request that began before this reading was shown. */
-    private record Shown(Reading reading, long lastTicket) {}
+    private record Shown(Reading reading, String kind, double lat, double lon, long lastTicket) {
+        /** False if either answer left out the place, which then reads as NaN. */
+        boolean belongsTo(Query query, Rows rows, int row) {
+            return kind.equals(query.kind()) && lat == rows.lat(row) && lon == rows.lon(row);
+        }
+    }
 
     private final int maxRemembered;
     private final LinkedHashSet<Long> underWay = new LinkedHashSet<>(4);
@@ -90,12 +96,13 @@ public final class Delivery {
         String id = rows.id(row);
         Shown before = shown.get(id);
         if (before == null && ticket <= forgottenThroughTicket) {
-            rows.setReading(row, 0, 0, 0);
-            rows.setVerifiedUntilNanos(row, nowNanos);
+            withholdReading(rows, row, nowNanos);
         } else if (before == null || before.reading().seq() < rows.seq(row)) {
             Reading reading = new Reading(rows.value(row), rows.seq(row), rows.takenAtMillis(row));
             shown.remove(id);
-            shown.put(id, new Shown(reading, lastTicket));
+            shown.put(id, new Shown(reading, query.kind(), rows.lat(row), rows.lon(row), lastTicket));
+        } else if (before.reading().seq() > rows.seq(row) && !before.belongsTo(query, rows, row)) {
+            withholdReading(rows, row, nowNanos);
         } else if (before.reading().seq() > rows.seq(row)) {
             // The later reading is younger, so it verifies the row for at least as long, if it matches.
             Reading later = before.reading();
@@ -104,5 +111,10 @@ public final class Delivery {
                 rows.setVerifiedUntilNanos(row, nowNanos);
             }
         }
+    }
+
+    private static void withholdReading(Rows rows, int row, long nowNanos) {
+        rows.setReading(row, 0, 0, 0);
+        rows.setVerifiedUntilNanos(row, nowNanos);
     }
 }

@@ -10,6 +10,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.failover.Call;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.Problem;
+import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -125,8 +126,9 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     }
 
     private void read(Line.Response response, Attempt attempt) {
-        if (response.holders() != null && request.place() != null) {
-            lane.holders().learn(request.place(), response.holders());
+        String holders = response.header(SearchUrl.HOLDERS_HEADER);
+        if (holders != null && request.place() != null) {
+            lane.holders().learn(request.place(), holders);
         }
         if (response.status() >= 300) {
             attempt.refused(Problem.refusalOf(response.status(), response.body(), response.length()));

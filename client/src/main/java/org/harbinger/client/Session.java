@@ -81,6 +81,16 @@ public final class Session {
         return lane.suspends().sleptMillis() == sleptBeforeMillis ? nowNanos : nowNanos + Long.MAX_VALUE / 2;
     }
 
+    /** A proxy may have dropped or spoilt the header, and then no forecast is trusted after a verification. */
+    private static int maxAgeSeconds(Line.Response response) {
+        String stated = response.header(SearchUrl.MAX_AGE_HEADER);
+        try {
+            return stated == null ? 0 : Integer.parseInt(stated);
+        } catch (NumberFormatException ignored) {
+            return 0;
+        }
+    }
+
     private ApiRequest<Arrival> requestFor(Query asked) {
         // Every row has a label, so one that was not sent would have to be made up.
         Query query = asked.withProjection(asked.projection().withFields(Field.LABEL));
@@ -89,7 +99,8 @@ public final class Session {
                 waitMillis -> Line.Message.get(SearchUrl.of(query.withWaitMillis(waitMillis)), headers),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (response, server, sentNanos) -> new Arrival(
-                        AnswerDecoder.decode(format, query, response.body(), response.length(), sentNanos),
+                        AnswerDecoder.decode(format, query, response.body(), response.length(), sentNanos)
+                                .withKindMaxAgeSeconds(maxAgeSeconds(response)),
                         server,
                         sentNanos,
                         response.sentBytes()),

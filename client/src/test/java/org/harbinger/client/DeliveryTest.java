@@ -52,6 +52,41 @@ class DeliveryTest {
         assertThat(overtaken.counts()).isEqualTo(overtaken.rows().counts());
     }
 
+    @ParameterizedTest
+    @CsvSource({"bike-dock, 0, 1", "air-monitor, 0, 0", "bike-dock, NaN, NaN"})
+    void anOvertakenAnswerShowsNoReadingFromAnotherKindOrPlace(String laterKind, double earlierLat, double laterLat) {
+        long slow = delivery.begin();
+        Answer later = verified(19, 2);
+        later.rows().setPlace(0, laterLat, 0, 0);
+        delivery.deliver(
+                delivery.begin(), Query.of(laterKind, QUERY.area(), QUERY.range(), QUERY.mode()), later, () -> 0);
+        Answer earlier = verified(7, 1);
+        earlier.rows().setPlace(0, earlierLat, 0, 0);
+
+        Answer overtaken = delivery.deliver(slow, QUERY, earlier, () -> 0);
+
+        assertThat(overtaken.rows().reading(0)).isNull();
+        assertThat(overtaken.counts().verifiedMatch()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "20, , PREDICTED_MATCH",
+        "19, 20, PREDICTED_MATCH",
+        "19, , UNCHECKED",
+        "20, 19, UNCHECKED",
+        "0, , UNCHECKED"
+    })
+    void aRowFallsBackOnItsForecastOnlyWithinTheMaximumAge(int kindSeconds, Integer querySeconds, Label label) {
+        Query query = querySeconds == null ? QUERY : QUERY.withMaxAgeSeconds(querySeconds);
+        Answer answer = verified(7, 1).withKindMaxAgeSeconds(kindSeconds);
+
+        // Its reading is then 20 s old.
+        delivery.deliver(delivery.begin(), query, answer, () -> 100 + 15_000_000_000L);
+
+        assertThat(answer.rows().label(0)).isEqualTo(label);
+    }
+
     /** A linearizable server, requests that overlap and fail at random, and a memory that may be far too small. */
     @Property(tries = 300, seed = "5")
     void sequenceNumbersNeverGoBack(@ForAll long seed, @ForAll @IntRange(max = 10) int memory) {
@@ -105,6 +140,6 @@ class DeliveryTest {
     }
 
     private static Answer answerOf(Rows rows) {
-        return new Answer(rows.counts(), 0, rows, true, List.of(), null, 0);
+        return new Answer(rows.counts(), 0, rows, true, List.of(), null, 0).withKindMaxAgeSeconds(3600);
     }
 }

@@ -65,7 +65,7 @@ final class VirtualTransport implements Transport {
                     onHeard.run();
                     byte[] body =
                             answer.replace("true", Boolean.toString(complete)).getBytes(StandardCharsets.US_ASCII);
-                    listener.replied(new Line.Response(code, null, body, body.length, body.length));
+                    listener.replied(new Line.Response(code, Line.Headers.NONE, body, body.length, body.length));
                 }
             });
             return () -> {

@@ -95,8 +95,25 @@ class ApiTest {
     void theOpenApiFileDescribesExactlyTheRoutesServed() {
         Map<String, List<String>> served = server.routes().stream()
                 .filter(route -> !route.path().equals("/*"))
-                .collect(Collectors.toMap(route -> route.method() + " " + route.path(), Route::parameters));
+                .collect(Collectors.toMap(route -> route.method() + " " + route.path(), ApiTest::literalParameters));
         assertThat(openApi.operations()).isEqualTo(served);
+    }
+
+    /** OpenAPI has no patterns in a parameter's name, so a generated client would send "where.KEY" as it stands. */
+    private static List<String> literalParameters(Route route) {
+        return route.parameters().stream()
+                .filter(name -> !name.endsWith(".KEY"))
+                .toList();
+    }
+
+    @Test
+    void anAnswerTellsPagesOnAnyOriginItsKindsMaximumAge() throws Exception {
+        var headers = fetch(
+                        "GET", SEARCH, "", Map.of("Origin", "https://app.example", "Authorization", "Bearer " + token))
+                .headers();
+        assertThat(headers.firstValue("harbinger-max-age")).hasValue("3600");
+        assertThat(headers.firstValue("access-control-expose-headers").orElseThrow())
+                .contains("harbinger-max-age");
     }
 
     @Test

@@ -52,6 +52,20 @@ public final class Fields {
         }
     }
 
+    /** Reads a parameter whose value is a JSON object of texts. */
+    static Map<String, String> parseTexts(String name, String json) {
+        try {
+            Map<String, String> texts =
+                    new Fields(PARSER.createObjectNode().set(name, PARSER.readTree(json))).optionalTexts(name);
+            if (texts != null) {
+                return texts;
+            }
+        } catch (JacksonException ignored) {
+            // The message below says more than the parser's.
+        }
+        throw Refusal.invalid(name, "must be a JSON object of texts, such as {\"accessible\": \"yes\"}");
+    }
+
     public Fields allowOnly(List<String> known) {
         for (String name : object.propertyNames()) {
             if (!known.contains(name)) {

@@ -19,10 +19,12 @@ public final class SearchUrl {
     public static final String PATH = "/v1/search";
     /** In a reply from a server that does not hold the centre's sensors: the URLs of those that do. */
     public static final String HOLDERS_HEADER = "harbinger-holders";
+    /** In every answer: the kind's {@code max_age_s}, past which a client must not fall back on a row's forecast. */
+    public static final String MAX_AGE_HEADER = "harbinger-max-age";
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
-                            + " fields rejected where.KEY")
+                            + " fields rejected where where.KEY")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -99,6 +101,10 @@ public final class SearchUrl {
 
     private static Attributes where(Parameters given) {
         Map<String, String> wanted = given.under("where.");
+        if (given.has("where")) {
+            Refusal.require(wanted.isEmpty(), "where", "cannot be combined with where.KEY");
+            wanted = Fields.parseTexts("where", given.text("where"));
+        }
         wanted.forEach((key, value) ->
                 Refusal.require(Attributes.allows(key, value), "where." + key, "names no possible attribute"));
         Refusal.require(Attributes.haveRoomFor(wanted), "where", "asks for more attributes than a sensor can have");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import org.harbinger.api.Area;
+import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,11 @@ class SearchUrlTest {
             kind=k&gte=5&confidence=0 confidence
             kind=k&gte=5&reject_below=0.95 reject_below
             kind=k&gte=5&mode=top&cursor=a cursor
+            kind=k&gte=5&where=yes where
+            kind=k&gte=5&where=null where
+            kind=k&gte=5&where=[] where
+            kind=k&gte=5&where={"a":[]} where
+            kind=k&gte=5&where={"a":"b"}&where.c=d where
             kind=%FF&gte=5 kind
             kind=%4&gte=5 kind
             """)
@@ -61,6 +67,17 @@ class SearchUrlTest {
                         Refusal.class,
                         refusal -> assertThat(refusal.parameter()).isEqualTo(parameter))
                 .hasMessageStartingWith(parameter);
+    }
+
+    @Test
+    void aFilterMayBeOneJsonObject() {
+        assertThat(parse("kind=k&gte=5&where=" + Url.encode("{\"step free\": \"yes\", \"zone\": \"é\"}")))
+                .isEqualTo(parse("kind=k&gte=5&where.step%20free=yes&where.zone=%C3%A9"));
+    }
+
+    @Test
+    void withNothingRejectedAnUnlikelySensorIsUnchecked() {
+        assertThat(parse("kind=k&gte=5&reject_below=0").labelFor(0.01f)).isEqualTo(Label.UNCHECKED);
     }
 
     @Test

@@ -35,15 +35,15 @@ final class Body {
 
     private final Spares spares;
     private final int status;
-    private final @Nullable String holders;
+    private final Line.Headers headers;
     private final boolean gzipped;
     private byte[] bytes;
     private int length;
 
-    Body(Spares spares, int status, @Nullable CharSequence holders, @Nullable CharSequence encoding) {
+    Body(Spares spares, int status, Line.Headers headers, @Nullable CharSequence encoding) {
         this.spares = spares;
         this.status = status;
-        this.holders = holders == null ? null : holders.toString();
+        this.headers = headers;
         this.gzipped = encoding != null && "gzip".contentEquals(encoding);
         this.bytes = spares.take();
     }
@@ -66,7 +66,7 @@ final class Body {
             listener.failed(damaged);
             return;
         }
-        listener.replied(new Line.Response(status, holders, bytes, length, sentBytes));
+        listener.replied(new Line.Response(status, headers, bytes, length, sentBytes));
         spares.keep(bytes);
     }
 

@@ -18,7 +18,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
-import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection, which carries one exchange at a time. */
@@ -96,7 +95,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
             body = new Body(
                     dialer.spares(),
                     head.status().code(),
-                    head.headers().get(SearchUrl.HOLDERS_HEADER),
+                    head.headers()::get,
                     head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
         }
         Body reply = body;

@@ -25,7 +25,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/2 connection, which carries many reads at once, and calls one off without closing. */
@@ -300,7 +299,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                 stream.body = new Body(
                         dialer.spares(),
                         Integer.parseInt(headers.status().toString()),
-                        headers.get(SearchUrl.HOLDERS_HEADER),
+                        headers::get,
                         headers.get(HttpHeaderNames.CONTENT_ENCODING));
             }
             deliverIf(last, stream);

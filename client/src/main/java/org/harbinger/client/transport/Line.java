@@ -15,11 +15,24 @@ public interface Line {
     /**
      * A whole reply.
      *
-     * @param holders the value of {@link org.harbinger.wire.SearchUrl#HOLDERS_HEADER}
      * @param body uncompressed, valid up to {@code length}, and only until the listener returns
      * @param sentBytes the size of the body as it travelled
      */
-    record Response(int status, @Nullable String holders, byte[] body, int length, int sentBytes) {}
+    record Response(int status, Headers headers, byte[] body, int length, int sentBytes) {
+        /** The value of a header, whose name must be in lower case. */
+        public @Nullable String header(String name) {
+            CharSequence value = headers.get(name);
+            return value == null ? null : value.toString();
+        }
+    }
+
+    /** The headers of a reply, by their names in lower case. */
+    interface Headers {
+        Headers NONE = name -> null;
+
+        @Nullable
+        CharSequence get(String name);
+    }
 
     /** Hears exactly one outcome, unless the exchange is cancelled first, and never inside {@link #send}. */
     interface Listener {

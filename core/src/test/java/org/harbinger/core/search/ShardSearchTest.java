@@ -98,7 +98,7 @@ class ShardSearchTest {
         assertThat(labels(LISTING, VOUCH))
                 .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.REJECTED, Label.UNCHECKED);
         assertThat(labels(LISTING.withThresholds(0.9, 0), VOUCH))
-                .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.PREDICTED_MATCH, Label.UNCHECKED);
+                .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.UNCHECKED, Label.UNCHECKED);
         assertThat(labels(LISTING.withThresholds(1, 0.1), VOUCH)).doesNotContain(Label.PREDICTED_MATCH);
     }
 

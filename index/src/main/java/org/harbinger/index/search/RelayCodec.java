@@ -39,7 +39,8 @@ final class RelayCodec {
         QueryReply.Builder reply = QueryReply.newBuilder()
                 .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
                 .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
-                .setComplete(answer.complete());
+                .setComplete(answer.complete())
+                .setKindMaxAgeS(answer.kindMaxAgeSeconds());
         answer.countedUntilNanos().ifPresent(until -> reply.setCountedForNs(until - arrivedNanos));
         for (Area.Box box : answer.missing()) {
             reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
@@ -62,7 +63,8 @@ final class RelayCodec {
                 missing,
                 reply.hasNextCursor() ? reply.getNextCursor() : null,
                 nowMillis,
-                reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty());
+                reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty(),
+                reply.getKindMaxAgeS());
     }
 
     static QueryReply encode(Refusal refusal) {

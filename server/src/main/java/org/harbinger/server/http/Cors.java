@@ -4,16 +4,19 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import org.harbinger.wire.SearchUrl;
 
 /** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
 final class Cors {
     private static final AsciiString ANY = AsciiString.cached("*");
+    private static final AsciiString EXPOSED =
+            AsciiString.cached(HttpHeaderNames.RETRY_AFTER + "," + SearchUrl.MAX_AGE_HEADER);
 
     private Cors() {}
 
     static Reply allowAnyOrigin(Reply reply) {
         return reply.with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, ANY)
-                .with(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, HttpHeaderNames.RETRY_AFTER);
+                .with(HttpHeaderNames.ACCESS_CONTROL_EXPOSE_HEADERS, EXPOSED);
     }
 
     /** Answers a method that the path has no route for: a browser's preflight, or a mistake. */

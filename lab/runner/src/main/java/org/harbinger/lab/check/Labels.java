@@ -111,12 +111,9 @@ final class Labels {
                 : null;
     }
 
-    /** With {@code reject_below=0}, what would be rejected is listed as predicted. */
     private static boolean follows(Label label, float chance, Query query) {
         return switch (label) {
-            case PREDICTED_MATCH ->
-                (query.confidence() < 1 && chance >= query.confidence() - ROUNDING)
-                        || (query.rejectBelow() == 0 && chance < Query.DEFAULT_REJECT_BELOW + ROUNDING);
+            case PREDICTED_MATCH -> query.confidence() < 1 && chance >= query.confidence() - ROUNDING;
             case REJECTED -> query.rejectBelow() > 0 && chance < query.rejectBelow() + ROUNDING;
             case VERIFIED_MATCH, UNCHECKED -> true;
         };

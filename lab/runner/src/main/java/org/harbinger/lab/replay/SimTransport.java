@@ -39,7 +39,7 @@ final class SimTransport implements Transport {
     /** The client gives up long before. */
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
-    private static final Line.Response ALIVE = new Line.Response(200, null, new byte[0], 0, 0);
+    private static final Line.Response ALIVE = new Line.Response(200, Line.Headers.NONE, new byte[0], 0, 0);
 
     private final Rig rig;
     private final Host host;
@@ -125,8 +125,9 @@ final class SimTransport implements Transport {
         encoder.nextPiece(scratch, Integer.MAX_VALUE);
         encoder.appendTail(scratch, clock::expiredThroughNanos, rig.simulation()::nowMillis);
         SpareRows.giveBack(found.rows());
+        Map<String, String> headers = Map.of(SearchUrl.MAX_AGE_HEADER, Integer.toString(found.kindMaxAgeSeconds()));
         return new Line.Response(
-                200, null, Arrays.copyOf(scratch.array(), scratch.size()), scratch.size(), scratch.size());
+                200, headers::get, Arrays.copyOf(scratch.array(), scratch.size()), scratch.size(), scratch.size());
     }
 
     private static Line.Response refuse(Throwable failure) {
@@ -135,6 +136,6 @@ final class SimTransport implements Transport {
             throw new CompletionException(failure);
         }
         byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("detail", String.valueOf(refusal.getMessage())));
-        return new Line.Response(Problem.statusOf(refusal.code()), null, body, body.length, body.length);
+        return new Line.Response(Problem.statusOf(refusal.code()), Line.Headers.NONE, body, body.length, body.length);
     }
 }

@@ -47,7 +47,7 @@ record Skimming(Transport real) implements Transport {
                 byte[] skimmed = ("{\"candidates\":[],\"counts\":{\"rejected\":" + (isPage ? inScope : 0) + "}"
                                 + summary.substring(summary.indexOf(",\"complete\":")))
                         .getBytes(US_ASCII);
-                return new Line.Response(whole.status(), whole.holders(), skimmed, skimmed.length, whole.sentBytes());
+                return new Line.Response(whole.status(), whole.headers(), skimmed, skimmed.length, whole.sentBytes());
             }
         }
         return whole;

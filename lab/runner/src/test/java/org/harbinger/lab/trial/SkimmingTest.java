@@ -58,7 +58,8 @@ class SkimmingTest {
         encoder.nextPiece(out, 1 << 24);
         encoder.appendTail(out, () -> 0, () -> 0);
 
-        Line.Response skimmed = Skimming.skim(new Line.Response(200, null, out.array(), out.size(), out.size()));
+        Line.Response skimmed =
+                Skimming.skim(new Line.Response(200, Line.Headers.NONE, out.array(), out.size(), out.size()));
         Answer read = AnswerDecoder.decode(Format.JSON, query, skimmed.body(), skimmed.length(), 0);
 
         assertThat(read.rows().size()).isEqualTo(parsed);
