@@ -1,4 +1,4 @@
-# A listing that began on a cut-off server could not go on elsewhere (partly fixed)
+# A listing that began on a cut-off server could not go on elsewhere
 
 **How it showed.** [An independent check](promise-check.md) of real servers got a 503 for three later pages of city-wide listings, 7 s into another server's cut (P29). Each had begun on that server, and went on when it returned.
 
@@ -19,7 +19,8 @@ A cursor may now hold twice as many pins as its kind has shards; [more](bug-edit
 Now all keepers must confirm, if a long cursor can stand in. `alsoIfAnotherKeeperIsCutOffWithIt` failed before that.
 A tester cut off one of five real servers, and all 21 listings that began there went on elsewhere; so did 14 from a cut-off server of three with about 145 shards, with cursors of up to 4,850 letters, over HTTP/1.1 and HTTP/2. With two of five cut off together, 10 of 58 got a 503, because the partner had confirmed the pins. Once all keepers had to confirm, 45 of 45 went on, 36 of them from a cut-off pair.
 
-**Still open.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole. Refusing the incomplete page too would leave a server without a majority unable to list a large kind.
-`anIncompletePageWithSoManyGoesOnElsewhere` is expected to fail. No test shows the case of two servers.
+**What was left.** A listing that is too large for such a cursor still depends on the server that began it if it is incomplete, and on one of two if it is whole. Refusing the incomplete page too would leave a server without a majority unable to list a large kind.
+The fault in that was the 503: it told the app to try again, for as long as the cut lasted. Such a cursor now gets a 410 as soon as another keeper answers that it lacks the pins, and the app starts again from the first page.
+If no other keeper answers, the server that was asked may be the one that is cut off, so that stays a 503. `anIncompletePageWithSoManyHasExpiredElsewhere` and `aCutOffServerThatLacksThePinsSendsTheAppElsewhere` show the two cases.
 
 **Cost.** One round trip for each page of such a listing, and 100 ms and a long cursor while a keeper is silent.

@@ -10,7 +10,6 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Label;
 import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A search waits two seconds for its dock, while a gateway that has nothing to do with it may change. */
 class MapChangeUnderASearchTest {
@@ -19,7 +18,6 @@ class MapChangeUnderASearchTest {
     private final TestCluster cluster = new TestCluster(3, 4);
 
     @Test
-    @ExpectedToFail(value = "a search keeps the map that it began with", withExceptions = AssertionError.class)
     void shouldStayCompleteThroughAChangeWhileAServerIsDown() {
         loseAServer();
         CompletableFuture<Answer> search = waitingSearch();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
  * @param app whose demand it is
  * @param asker the query's number in {@link RecentRefusals}
- * @param mapVersion that of the map that the query began with
+ * @param mapVersion that of the map that the query goes by
  * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps the pins of listings over many shards or movers, so that a cursor need only name them. Thread-safe.
  *
  * <p>They are named by their hash, so an app's listings with no registration between them share one copy. Each page sends them
- * to the memory of a few servers, which forget the least recently used of the app that has most. If all have, the cursor has expired.
+ * to the memory of a few servers, which forget the least recently used of the app that has most. If none that answers has them, the cursor has expired.
  */
 final class PinStore {
     private static final int HASH_BYTES = 16;
@@ -99,14 +99,17 @@ final class PinStore {
     }
 
     private void askKeepers(KeptPins kept, Loop loop, CompletableFuture<ByteString> found) {
-        List<String> keepers =
-                kept.getKeepersList().stream().limit(MOST_KEEPERS).toList();
+        List<String> keepers = kept.getKeepersList().stream()
+                .limit(MOST_KEEPERS)
+                .filter(keeper -> !keeper.equals(rpc.self()))
+                .toList();
+        // If no keeper answers, this server may be the one that is cut off, and another could go on.
         Futures.each(
                         keepers,
                         keeper -> rpc.call(keeper, Service.FIND_PINS.number(), kept.getHash(), TIMEOUT)
                                 .handleAsync((pins, _) -> hear(pins, found), loop))
                 .thenAccept(answered -> found.completeExceptionally(
-                        answered.contains(false)
+                        !answered.isEmpty() && !answered.contains(true)
                                 ? new Refusal(
                                         Refusal.Code.UNAVAILABLE,
                                         "no server that knows this listing answers; try again, or start from the first page")

@@ -1,7 +1,6 @@
 package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,6 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.search.wire.Cursor;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A listing has too many pins or movers for a usual cursor, and the server that begins it can tell them to nobody. */
 class ListingFromCutOffServerTest {
@@ -72,8 +70,7 @@ class ListingFromCutOffServerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the cut-off server has its movers", withExceptions = AssertionError.class)
-    void anIncompletePageWithSoManyGoesOnElsewhere() {
+    void anIncompletePageWithSoManyHasExpiredElsewhere() {
         settleUnderLeases(180);
         Query later = withManyMovers();
         cluster.sim.network().isolate(cluster.machine("s0"));
@@ -81,7 +78,23 @@ class ListingFromCutOffServerTest {
 
         String next = cluster.search("s0", later).nextCursor();
 
-        assertThatCode(() -> cluster.search("s1", later.withCursor(next))).doesNotThrowAnyException();
+        assertThat(cluster.refusal(cluster.startSearch("s1", later.withCursor(next)))
+                        .code())
+                .isEqualTo(Refusal.Code.EXPIRED);
+        assertThat(cluster.search("s0", later.withCursor(next)).complete()).isFalse();
+    }
+
+    @Test
+    void aCutOffServerThatLacksThePinsSendsTheAppElsewhere() {
+        settleUnderLeases(180);
+        Query later = withManyMovers();
+        cluster.sim.network().isolate(cluster.machine("s0"));
+        cluster.runSeconds(6);
+
+        Query last = later.withCursor(cluster.search("s1", later).nextCursor());
+
+        assertThat(cluster.refusal(cluster.startSearch("s0", last)).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(cluster.search("s2", last).complete()).isTrue();
     }
 
     /** The second page of a listing, whose cursor has 5 kB of movers. */
