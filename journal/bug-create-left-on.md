@@ -16,3 +16,5 @@ If the mark is lost with the disk, the second cluster is still founded, but [its
 **Checked.** An independent check ran the script again, and started a real folder of aa481e6 with `--create` left on, which got its mark. It aimed no new case at the fix.
 
 **Cost.** To create a lone server's cluster again with the same credentials, delete the mark. The first start without seeds needs a credentials folder that it can write.
+
+**Since then.** The mark is gone, since a rebuilt machine loses it too. [A start without seeds never creates a cluster](creating-a-cluster.md).

@@ -13,3 +13,5 @@
 **Cost.** A wiped server whose seeds are all gone must be given a running one, as its log says. So the same command line no longer always does for an empty disk. The burn's operator now does that, and so does `RandomDisastersTest`, whose seed 310129 wiped one seed while the other two were lost.
 
 **Left.** A server with neither seeds nor a mark has nothing to go by, and joins the first that calls. An older mark gets its id at the next start with `--create`.
+
+**Since then.** [The mark is gone](creating-a-cluster.md), so every server without seeds joins the first cluster that calls it.

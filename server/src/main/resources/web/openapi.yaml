@@ -362,6 +362,16 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Overview"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/cluster:
+    post:
+      tags: [Cluster]
+      summary: Create a cluster of this server and its seeds
+      description: >-
+        Send it once, to one server, with the token in that server's `operator.token`. It answers when the cluster can
+        serve. It gets a 409 if the server or one of its seeds already belongs to a cluster, and a 503 if a seed is silent.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Created"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
       tags: [Cluster]
@@ -863,6 +873,11 @@ components:
       required: [token]
       properties:
         token: {type: string, minLength: 32, maxLength: 256}
+    Created:
+      type: object
+      required: [created]
+      properties:
+        created: {type: boolean}
     Overview:
       type: object
       required: [health, sensors, poll_s, servers]

@@ -22,7 +22,7 @@ final class InitCommand implements Callable<Integer> {
                 Created the cluster's credentials in %s.
                   On this machine, servers and gateways can use the folder as it is.
                   Give any other its own with `harbinger credentials issue`, and keep authority.pem to yourself.
-                  Start one of the servers with --create; it also needs operator.token.
+                  Start the servers, and run `harbinger create` once, at one that has operator.token.
                   For the operator's commands: export HARBINGER_TOKEN=$(cat %s)
                 """, folder, ClusterFolder.tokenFile(folder));
         return 0;

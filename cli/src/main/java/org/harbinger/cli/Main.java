@@ -42,6 +42,7 @@ public final class Main {
             InitCommand.class,
             CredentialsCommand.class,
             IndexCommand.class,
+            CreateCommand.class,
             GatewayCommand.class,
             SearchCommand.class,
             StatusCommand.class,

@@ -3,98 +3,102 @@ package org.harbinger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import org.harbinger.index.Founding;
-import org.harbinger.index.IndexNode;
-import org.harbinger.index.NodeConfig;
-import org.harbinger.runtime.Role;
+import java.util.stream.Stream;
+import org.harbinger.ports.Ports;
 import org.harbinger.server.ClusterFolder;
-import org.harbinger.sim.Machine;
-import org.harbinger.sim.Simulation;
+import org.harbinger.server.Secrets;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A server without seeds whose command line keeps {@code --create}. */
+/** A real server without seeds, whose command line keeps {@code --create}. */
+@Timeout(180)
 class CreationTest {
-    private static final NodeConfig CONFIG = new NodeConfig("s/1", "s1:1", "", "", Map.of());
+    private static final String ADVICE = "  If this is a new cluster, run once: harbinger create --url ";
 
-    private final Simulation sim = new Simulation(1);
-    private final Machine machine = sim.addMachine("s1", Role.SERVER, 1);
+    /** Longer than a server listens for a cluster before it creates one. */
+    private static final Duration TIME_TO_CREATE = Duration.ofSeconds(6);
+
+    private String address;
 
     @TempDir
-    Path credentials;
+    Path folder;
 
     @Test
-    void shouldCreateNoSecondClusterOnANewDiskUntilItsMarkIsDeleted() throws IOException {
-        assertThat(becomesReady(credentials)).isTrue();
-        assertThat(becomesReady(credentials)).isTrue();
+    void shouldCreateAClusterOnlyWhenToldToAndOnlyOnce() throws Exception {
+        address = Ports.freeAddress();
+        Path credentials = folder.resolve("credentials");
+        ClusterFolder.create(credentials);
+        String token = ClusterFolder.token(credentials);
+        List<Path> issued = filesIn(credentials);
+        Files.setPosixFilePermissions(credentials, PosixFilePermissions.fromString("r-x------"));
 
-        machine.disk().wipe();
-        assertThat(becomesReady(credentials)).isFalse();
+        try (Launched server = start("first-disk")) {
+            String url = server.awaitLine(ADVICE);
+            assertThat(create(1, url, Secrets.newOperatorToken())).contains("not the operator's token");
+            assertThat(create(1, url + "," + url, token)).contains("exactly one server");
+            assertThat(create(0, url, token)).contains("Created");
+            assertThat(readiness(url)).isEqualTo(200);
+            assertThat(create(1, url, token)).contains("already belongs to a cluster");
+        }
+        try (Launched server = start("first-disk")) {
+            server.awaitLine("ready ");
+            assertThat(server.output()).doesNotContain(ADVICE);
+        }
+        try (Launched server = start("new-disk")) {
+            String url = server.awaitLine(ADVICE);
+            Thread.sleep(TIME_TO_CREATE);
+            assertThat(readiness(url)).isEqualTo(503);
 
-        Files.delete(ClusterFolder.creationMark(credentials, CONFIG.name()));
-        assertThat(becomesReady(credentials)).isTrue();
+            Files.setPosixFilePermissions(credentials, PosixFilePermissions.fromString("rwx------"));
+            assertThat(filesIn(credentials)).isEqualTo(issued);
+            Files.delete(ClusterFolder.tokenFile(credentials));
+            assertThat(create(1, url, token)).contains("cannot read operator.token");
+        }
     }
 
-    @Test
-    void shouldMarkAClusterThatAnEarlierReleaseCreated() throws IOException {
-        assertThat(becomesReady(credentials)).isTrue();
-        Files.delete(ClusterFolder.creationMark(credentials, CONFIG.name()));
-        assertThat(becomesReady(credentials)).isTrue();
-
-        machine.disk().wipe();
-
-        assertThat(becomesReady(credentials)).isFalse();
+    private Launched start(String data) throws IOException {
+        return new Launched(
+                Map.of(),
+                "index",
+                "--name=s1",
+                "--create",
+                "--threads=1",
+                "--directory-partitions=1",
+                "--data=" + folder.resolve(data),
+                "--credentials=" + folder.resolve("credentials"),
+                "--address=" + address,
+                "--http=127.0.0.1:0");
     }
 
-    @Test
-    void shouldCreateNothingThatItCannotMark() {
-        assertThat(becomesReady(credentials.resolve("unwritable"))).isFalse();
+    private static String create(int exitCode, String url, String token) throws IOException {
+        try (Launched command = new Launched(Map.of("HARBINGER_TOKEN", token), "create", "--url", url)) {
+            assertThat(command.awaitExit()).as(command::output).isEqualTo(exitCode);
+            return command.output();
+        }
     }
 
-    @Test
-    void shouldJoinOnlyTheClusterThatItCreatedOnANewDisk() throws IOException {
-        Machine earlier = growAndStop("earlier");
-        Files.delete(ClusterFolder.creationMark(credentials, CONFIG.name()));
-        Machine own = growAndStop("own");
-
-        IndexNode node = IndexNode.start(machine.boot(), Creation.asMarked(credentials, CONFIG));
-        join(earlier);
-        sim.runFor(Duration.ofSeconds(10));
-        assertThat(node.topology().version()).isZero();
-
-        join(own);
-        sim.runFor(Duration.ofSeconds(10));
-        assertThat(node.topology().serverNames()).contains("own");
+    private static int readiness(String url) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest request =
+                    HttpRequest.newBuilder(URI.create(url + "/readyz")).build();
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
+        }
     }
 
-    /** Creates a cluster, adds a server, stops both, and wipes the founder. */
-    private Machine growAndStop(String name) {
-        new Creation(credentials, CONFIG).run(IndexNode.start(machine.boot(), CONFIG), Founding.withDefaults("hash"));
-        Machine added = sim.addMachine(name, Role.SERVER, 1);
-        join(added);
-        sim.runFor(Duration.ofSeconds(20));
-        added.crash();
-        machine.crash();
-        machine.disk().wipe();
-        return added;
-    }
-
-    private static void join(Machine added) {
-        IndexNode.start(
-                added.boot(),
-                new NodeConfig(added.name(), added.name() + ":1", "", "", Map.of(CONFIG.name(), CONFIG.address())));
-    }
-
-    private boolean becomesReady(Path folder) {
-        IndexNode node = IndexNode.start(machine.boot(), Creation.asMarked(folder, CONFIG));
-        new Creation(folder, CONFIG).run(node, Founding.withDefaults("hash"));
-        sim.runFor(Duration.ofSeconds(20));
-        boolean ready = node.ready().isDone();
-        machine.crash();
-        return ready;
+    private static List<Path> filesIn(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
     }
 }

@@ -2,7 +2,6 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -80,15 +79,23 @@ class MaximaTest {
         }
     }
 
-    private Launched start(String address, String... more) throws IOException {
+    private Launched start(String address, String... more) throws Exception {
         List<String> arguments = new ArrayList<>(List.of("index", "--name", "s1", "--threads", "2"));
         arguments.addAll(List.of("--data", folder.resolve("data").toString(), "--credentials", folder.toString()));
         arguments.addAll(List.of("--address", address, "--http", "127.0.0.1:0"));
         arguments.addAll(List.of(more));
         Launched server = new Launched(JVM, arguments.toArray(String[]::new));
+        if (arguments.contains("--create")) {
+            url = server.awaitLine("  If this is a new cluster, run once: harbinger create --url ");
+            assertThat(create()).isEqualTo(200);
+        }
         url = server.awaitLine("ready ");
         Thread.ofVirtual().start(server::awaitExit); // Its log must not fill the pipe.
         return server;
+    }
+
+    private int create() throws Exception {
+        return send("POST", "/v1/cluster", "").statusCode();
     }
 
     /** Sensors whose id, name and attributes are as long as they may be, each at a new place. */

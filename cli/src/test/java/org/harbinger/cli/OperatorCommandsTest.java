@@ -37,12 +37,17 @@ class OperatorCommandsTest {
     void fromAnEmptyFolderToASearchWithAKey() throws Exception {
         ClusterFolder.create(folder.resolve("credentials"));
         String token = ClusterFolder.token(folder.resolve("credentials"));
-        Process server = start("index --name s1 --data data --address " + Ports.freeAddress()
-                        + " --http 127.0.0.1:0 --threads 1 --create --directory-partitions 1")
+        String http = Ports.freeAddress();
+        Process server = start("index --name s1 --data data --address " + Ports.freeAddress() + " --http " + http
+                        + " --threads 1 --directory-partitions 1")
                 .redirectError(folder.resolve("log").toFile())
                 .start();
         try (BufferedReader output = server.inputReader(StandardCharsets.UTF_8)) {
-            environment.put("HARBINGER_URL", output.readLine().replace("ready ", ""));
+            environment.put("HARBINGER_URL", "http://" + http);
+            environment.put("HARBINGER_TOKEN", token);
+            run(0, "create");
+            assertThat(output.readLine()).isEqualTo("ready http://" + http);
+            environment.remove("HARBINGER_TOKEN");
             assertThat(run(1, "status")).contains("set HARBINGER_TOKEN");
             environment.put("HARBINGER_TOKEN", token);
 

@@ -22,9 +22,6 @@ public interface Roster {
     /** The last forced recovery that this folder's contents are part of. */
     long epoch();
 
-    /** Names the only cluster that this folder may join, if it has none; 0 leaves that to the seeds. */
-    void expect(long clusterId);
-
     /** Ties this folder to a cluster. Completes once that is on the disk. */
     CompletableFuture<Void> belongTo(long clusterId);
 

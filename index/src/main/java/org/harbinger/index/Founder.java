@@ -38,6 +38,8 @@ final class Founder {
     private final MapCache map;
     private final MapWatch watch;
     private final List<String> founders;
+    /** The id that this process has tried to give a cluster, or 0. */
+    private volatile long proposedId;
 
     Founder(Cluster cluster, MapCache map, MapWatch watch, NodeConfig config) {
         this.replicas = cluster.replicas();
@@ -56,7 +58,7 @@ final class Founder {
         }
         // A server without seeds can learn that it was wiped only from the cluster that calls it.
         return Futures.after(map.loop(), founders.size() == 1 ? LISTEN_NANOS : 0)
-                .thenCompose(_ -> Futures.each(founders, watch::consult))
+                .thenCompose(_ -> Futures.each(founders, this::consult))
                 .thenCompose(replies -> {
                     if (map.topology().version() > 0) {
                         return Futures.done();
@@ -67,11 +69,23 @@ final class Founder {
                     }
                     List<Entry> entries = firstEntries(id, founding, replies);
                     List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
+                    proposedId = id;
                     return roster.belongTo(id)
                             .thenCompose(_ ->
                                     replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT))
                             .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));
                 });
+    }
+
+    /** Whether the cluster that this server is in was created by {@link #found}, in this process. */
+    boolean hasFounded() {
+        return proposedId != 0 && proposedId == map.topology().clusterId();
+    }
+
+    private CompletableFuture<WatchReply> consult(String founder) {
+        return watch.consult(founder).exceptionally(_ -> {
+            throw Patience.notYet("the seed " + founder + " has not said whether it belongs to a cluster");
+        });
     }
 
     /** As random as the ids of the founders' folders, and the same for a second try, even by another founder. */

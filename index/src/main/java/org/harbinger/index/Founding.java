@@ -10,10 +10,17 @@ import org.harbinger.index.map.Settings;
  */
 public record Founding(String operatorTokenHash, Settings settings, int directoryPartitions) {
     public Founding {
-        Refusal.require(
-                directoryPartitions >= 1 && directoryPartitions <= 256,
-                "directory_partitions",
-                "must be from 1 to 256");
+        requirePartitions(directoryPartitions);
+    }
+
+    public static void requirePartitions(int count) {
+        Refusal.require(count >= 1 && count <= 256, "directory_partitions", "must be from 1 to 256");
+    }
+
+    /** The answer to an operator who asks for a cluster where there is one. */
+    public static Refusal alreadyDone() {
+        return new Refusal(
+                Refusal.Code.CONFLICT, "this server already belongs to a cluster, so no other was created; see status");
     }
 
     public static Founding withDefaults(String operatorTokenHash) {

@@ -13,21 +13,19 @@ import org.harbinger.api.Names;
  * @param zone what it may fail together with; may be empty
  * @param url where apps reach it, for {@code status}; may be empty
  * @param seeds the addresses of a few servers of the cluster, by name; may include this one
- * @param clusterId the only cluster that an empty data folder may join; 0 to leave that to the seeds
  */
-public record NodeConfig(
-        String name, String address, String zone, String url, Map<String, String> seeds, long clusterId) {
+public record NodeConfig(String name, String address, String zone, String url, Map<String, String> seeds) {
     public NodeConfig {
         Names.requireId("name", name);
         Names.requireText("zone", zone);
         seeds = Collections.unmodifiableMap(new TreeMap<>(seeds));
     }
 
-    public NodeConfig(String name, String address, String zone, String url, Map<String, String> seeds) {
-        this(name, address, zone, url, seeds, 0);
-    }
-
-    public NodeConfig withClusterId(long id) {
-        return new NodeConfig(name, address, zone, url, seeds, id);
+    /**
+     * Whether a start may create a cluster. Only another server can tell a first start from a start on a new disk, so
+     * a server with no seed but itself must wait for the operator.
+     */
+    public boolean mayCreateAtStart() {
+        return seeds.keySet().stream().anyMatch(seed -> !seed.equals(name));
     }
 }

@@ -40,12 +40,27 @@ public final class ApiServer implements AutoCloseable {
     private final OperatorRequests operators;
 
     /** The node must run on {@code host}'s loops. */
+    public ApiServer(RealHost host, IndexNode node, StandInToken standIn, Origins origins, CreationRoute.Plan plan) {
+        this(host, host.clock(), node, standIn, origins, plan);
+    }
+
+    /** The same, for a server that cannot be asked to create a cluster. */
     public ApiServer(RealHost host, IndexNode node, StandInToken standIn, Origins origins) {
         this(host, host.clock(), node, standIn, origins);
     }
 
     /** Stalls are noticed by {@code clock}, whose monotonic time must be the host's. */
     ApiServer(RealHost host, Clock clock, IndexNode node, StandInToken standIn, Origins origins) {
+        this(host, clock, node, standIn, origins, CreationRoute.Plan.NONE);
+    }
+
+    private ApiServer(
+            RealHost host,
+            Clock clock,
+            IndexNode node,
+            StandInToken standIn,
+            Origins origins,
+            CreationRoute.Plan plan) {
         this.node = node;
         Metrics metrics = new Metrics();
         routes.add(new SearchRoute(node).route());
@@ -58,6 +73,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node::topology, standIn, origins);
+        routes.add(new CreationRoute(node, gatekeeper, plan).route());
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);
         front = new HttpFront(host, node::queueOf, routes, gatekeeper, metrics);

@@ -139,7 +139,7 @@ public final class Doorkeeper implements Roster {
     }
 
     private synchronized void join(Frame frame) {
-        if (identity.cluster() == 0 && seeds.allowJoining(frame.getFrom(), frame.getClusterId())) {
+        if (identity.cluster() == 0 && seeds.allowJoining(frame.getFrom())) {
             identity.setCluster(frame.getClusterId());
         }
     }
@@ -235,11 +235,6 @@ public final class Doorkeeper implements Roster {
     @Override
     public long epoch() {
         return identity.epoch();
-    }
-
-    @Override
-    public void expect(long clusterId) {
-        seeds.expect(clusterId);
     }
 
     @Override

@@ -25,7 +25,6 @@ final class Seeds {
     /** When each seed was last heard to belong to no cluster. */
     private final Map<String, Long> emptyNanos = new HashMap<>();
 
-    private long expectedCluster;
     private boolean warned;
 
     Seeds(Clock clock, List<String> names) {
@@ -34,21 +33,14 @@ final class Seeds {
         this.startedNanos = clock.monotonicNanos();
     }
 
-    synchronized void expect(long clusterId) {
-        expectedCluster = clusterId;
-    }
-
     synchronized void heardWithoutCluster(String server) {
         if (names.contains(server)) {
             emptyNanos.put(server, clock.monotonicNanos());
         }
     }
 
-    /** Whether to join the cluster of {@code caller}: it is the one expected, or that of a seed, or no seed has any. */
-    synchronized boolean allowJoining(String caller, long clusterId) {
-        if (expectedCluster != 0) {
-            return clusterId == expectedCluster;
-        }
+    /** Whether to join the cluster of {@code caller}: it is a seed, or no seed has any cluster. */
+    synchronized boolean allowJoining(String caller) {
         long nowNanos = clock.monotonicNanos();
         List<String> silent = names.stream()
                 .filter(seed -> !emptyNanos.containsKey(seed) || nowNanos - emptyNanos.get(seed) > FRESH_NANOS)

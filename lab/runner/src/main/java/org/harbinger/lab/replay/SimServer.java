@@ -88,7 +88,7 @@ public final class SimServer implements Station {
         config = () -> changed;
     }
 
-    /** Has it try to create a cluster at each start, as {@code --create} with seeds does. */
+    /** Has it try to create a cluster at each start, if it has seeds, as {@code --create} does. */
     public void leaveCreateOn(Founding created) {
         founding = created;
     }
@@ -106,7 +106,7 @@ public final class SimServer implements Station {
             host.loops().getFirst().execute(() -> {
                 IndexNode node = IndexNode.start(host, config.get(), storage);
                 life = new Life(host, node);
-                if (founding != null) {
+                if (founding != null && config.get().mayCreateAtStart()) {
                     var _ = node.createCluster(founding);
                 }
             });

@@ -72,7 +72,7 @@ public final class Demo {
                 boolean quick = scenario.city().sensors() <= QUICK_SENSORS;
                 Fitter.Effort effort = quick ? Fitter.Effort.QUICK : Fitter.Effort.THOROUGH;
                 ModelCache models = new ModelCache(world, new Timeline(saved.originUnixMillis()), effort, null);
-                cluster.awaitReady();
+                cluster.create();
                 loader.loadAll(cluster::gatewayAddress, models);
                 http.liftAnonymousQuota();
                 save(true);

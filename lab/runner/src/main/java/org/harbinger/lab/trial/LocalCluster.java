@@ -6,11 +6,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.api.Refusal;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Operator;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
@@ -80,9 +84,8 @@ public final class LocalCluster implements AutoCloseable {
             List<String> command = indexCommand(index, sensors, faulty, firstPort);
             command.addAll(List.of("--name=" + name, "--data=" + data, "--http=" + http));
             int partitions = Math.clamp(sensors / SENSORS_PER_DIRECTORY_PARTITION, 2, 256);
-            List<String> founding =
-                    index == 0 ? List.of("--create", "--directory-partitions=" + partitions) : List.of();
-            servers.add(new ServerProcess(name, "http://" + http, data, layout.log(name), command, founding, onDeath));
+            command.add("--directory-partitions=" + partitions);
+            servers.add(new ServerProcess(name, "http://" + http, data, layout.log(name), command, onDeath));
         }
         field.child().process().onExit().thenRun(() -> {
             if (!closing.isDone()) {
@@ -91,8 +94,19 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
-    /** Waits until the field and every server serve. */
+    /** Creates the cluster unless there is one, and waits until the field and every server serve. */
+    public void create() throws IOException {
+        try (HarbingerClient client = HarbingerClient.to(urls().getFirst()).build()) {
+            awaitReady(ready -> create(client.operator(token), ready));
+        }
+    }
+
+    /** Waits until the field and every server of an earlier run serve. */
     public void awaitReady() throws IOException {
+        awaitReady(_ -> {});
+    }
+
+    private void awaitReady(Consumer<CompletableFuture<Void>> meanwhile) throws IOException {
         field.awaitReady();
         CompletableFuture<Void> all = CompletableFuture.allOf(
                 servers.stream().map(ServerProcess::ready).toArray(CompletableFuture[]::new));
@@ -104,7 +118,22 @@ public final class LocalCluster implements AutoCloseable {
         CompletableFuture.delayedExecutor(READY_SECONDS, TimeUnit.SECONDS)
                 .execute(() -> all.completeExceptionally(
                         new IOException("the servers were not ready in time; see " + layout.log("index-*"))));
+        meanwhile.accept(all);
         all.join();
+    }
+
+    /** Does what {@code harbinger create} does, until the servers have started. A conflict follows a reply that was lost. */
+    private static void create(Operator operator, CompletableFuture<Void> ready) {
+        operator.call("POST", "/v1/cluster", null).exceptionally(failure -> {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            Refusal.Code code = cause instanceof Refusal refusal ? refusal.code() : null;
+            if (code == Refusal.Code.UNAVAILABLE && !ready.isDone()) {
+                create(operator, ready);
+            } else if (code != Refusal.Code.CONFLICT) {
+                ready.completeExceptionally(failure);
+            }
+            return null;
+        });
     }
 
     public List<ServerProcess> servers() {

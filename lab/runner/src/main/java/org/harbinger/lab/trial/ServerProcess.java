@@ -3,7 +3,6 @@ package org.harbinger.lab.trial;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,17 +25,9 @@ public final class ServerProcess {
     /**
      * Starts the server.
      *
-     * @param firstOptions are added to {@code command} this once
      * @param onDeath hears if the process ends after it was ready, and not through {@link #kill} or {@link #stop}
      */
-    ServerProcess(
-            String name,
-            String url,
-            Path data,
-            Path log,
-            List<String> command,
-            List<String> firstOptions,
-            Consumer<IOException> onDeath)
+    ServerProcess(String name, String url, Path data, Path log, List<String> command, Consumer<IOException> onDeath)
             throws IOException {
         this.name = name;
         this.url = url;
@@ -44,9 +35,7 @@ public final class ServerProcess {
         this.log = log;
         this.command = command;
         this.onDeath = onDeath;
-        List<String> first = new ArrayList<>(command);
-        first.addAll(firstOptions);
-        child = new Child(name, first, log);
+        child = new Child(name, command, log);
         ready = watch(child, false);
     }
 

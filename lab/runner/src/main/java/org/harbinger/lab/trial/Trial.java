@@ -109,7 +109,7 @@ public final class Trial {
                 var http = new HttpCluster(cluster.urls(), token, options.sending())) {
             death.thenAccept(http::abort);
             ModelCache models = new ModelCache(world, guess, options.effort(), null);
-            cluster.awaitReady();
+            cluster.create();
             cluster.describe(world.city());
             ended("start_and_train");
             loadCity(cluster, http, models);
