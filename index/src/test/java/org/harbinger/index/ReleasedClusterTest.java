@@ -20,19 +20,26 @@ import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The folders of three real servers of each release, which knew no ids. Never change these samples; add one for each new
+ * The folders of three real servers of each release. Those of 0.1.0 knew no ids. Never change these samples; add one for each new
  * release with {@code make-sample}.
  */
 @ParameterizedClass
-@ValueSource(strings = {"47b4fe5", "aa481e6"})
+@CsvSource({"47b4fe5, 21400, false", "aa481e6, 21400, false", "a22198db, 19400, true"})
 class ReleasedClusterTest {
-    private static final long AFTER_THE_SAMPLES_MILLIS = 1_799_200_000_000L;
+    private static final long AFTER_THE_SAMPLES_MILLIS = 1_799_500_000_000L;
 
-    @Parameter
+    @Parameter(0)
     String release;
+
+    /** As given to {@code make-sample}. */
+    @Parameter(1)
+    int port;
+
+    @Parameter(2)
+    boolean hasIds;
 
     private final Site site = new Site(new Simulation(1, AFTER_THE_SAMPLES_MILLIS));
 
@@ -109,7 +116,7 @@ class ReleasedClusterTest {
         assertWhole(site.boxes);
     }
 
-    /** A released recovery turned the map back, and left the groups that it forgot on the lost servers. */
+    /** A recovery in 0.1.0 turned the map back, and left the groups that it forgot on the lost servers. */
     @Test
     void shouldGiveANewGroupNoIdThatAForgottenOneMayHave() throws IOException {
         List<Site.Box> boxes = unpack();
@@ -123,17 +130,17 @@ class ReleasedClusterTest {
 
         site.await(node.admin().putKind(new Kind("new-kind", "", Family.COUNT, 0, 10)));
 
-        assertThat(node.topology().shardAt("new-kind", 0).group()).isGreaterThan(highest + 100_000);
+        assertThat(node.topology().shardAt("new-kind", 0).group()).isGreaterThan(highest + (hasIds ? 0 : 100_000));
         site.runSeconds(20);
         assertWhole(boxes);
     }
 
-    private static void assertWhole(List<Site.Box> boxes) {
+    private void assertWhole(List<Site.Box> boxes) {
         for (Site.Box box : boxes) {
             assertThat(box.status().problems()).isEmpty();
             assertThat(box.search().complete()).isTrue();
             assertThat(TestCluster.ids(box.search())).hasSize(20);
-            assertThat(box.node.topology().clusterId()).isEqualTo(1);
+            assertThat(box.node.topology().clusterId() == 1).isNotEqualTo(hasIds);
             assertThat(box.node.topology().servers())
                     .extracting(Server::folder)
                     .hasSameSizeAs(boxes)
@@ -146,7 +153,7 @@ class ReleasedClusterTest {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"))) {
             for (int n = 1; n <= 3; n++) {
                 Site.Box box = site.add("s" + n);
-                box.address = "127.0.0.1:2141" + n;
+                box.address = "127.0.0.1:" + (port + 10 + n);
                 Disk disk = box.machine.boot().disk();
                 try (Stream<Path> files = Files.list(zip.getPath(box.name))) {
                     for (Path file : files.sorted().toList()) {

@@ -18,7 +18,7 @@ final class ClusterMark {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMark.class);
 
     /** Raise it when a release changes what a command does, or sends state that the one before cannot read. */
-    private static final int PROTOCOL_VERSION = 6;
+    private static final int PROTOCOL_VERSION = 7;
 
     private final long value;
     private final Set<String> reported = ConcurrentHashMap.newKeySet();

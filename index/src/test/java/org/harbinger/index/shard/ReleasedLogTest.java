@@ -21,18 +21,27 @@ import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * At an upgrade one replica replays a release's entries, while another starts from the snapshot that the release made of
  * them. Each sample has random commands for a new shard of twelve sensors, and the release's snapshot after them:
- * contacts, arms, reports, changes, moves, removals and lost ledgers. Never change these samples.
+ * contacts, arms, reports, changes, moves, removals and lost ledgers. Never change these samples; add one for each new
+ * release with {@link SampleLogs}.
  */
 class ReleasedLogTest {
     @ParameterizedTest
-    @ValueSource(strings = {"count", "continuous", "two-state"})
-    void shouldReachTheVeryStateThatTheLastReleaseDid(String family) throws IOException {
-        replay("aa481e6", family, (replayed, released) -> {
+    @CsvSource({
+        "aa481e6, count",
+        "aa481e6, continuous",
+        "aa481e6, two-state",
+        "a22198db, count",
+        "a22198db, continuous",
+        "a22198db, two-state"
+    })
+    void shouldReachTheVeryStateThatTheReleaseDid(String release, String family) throws IOException {
+        replay(release, family, (replayed, released) -> {
             assertThat(liveRows(replayed)).containsExactlyInAnyOrderElementsOf(liveRows(released));
             assertThat(replayed.header().getForecaster())
                     .isEqualTo(released.header().getForecaster());
@@ -98,7 +107,7 @@ class ReleasedLogTest {
         }
     }
 
-    private static void apply(ShardState state, Command command) {
+    static void apply(ShardState state, Command command) {
         switch (command.getCommandCase()) {
             case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
             case DISTRUST -> LostLedgers.distrust(state, command.getDistrust());

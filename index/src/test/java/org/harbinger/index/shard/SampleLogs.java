@@ -1,0 +1,195 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.harbinger.api.Attributes;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.WireNames;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.core.ledger.SharedBudget;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.Distrust;
+import org.harbinger.index.shard.wire.Ending;
+import org.harbinger.index.shard.wire.GatewayNews;
+import org.harbinger.index.shard.wire.Held;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Open;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Registration;
+
+/**
+ * Writes a release's sample for {@link ReleasedLogTest}: for each family, random commands for a new shard, with every
+ * field set as that release sets it, and the snapshot after them. Run it on the release's commit, with the test
+ * classpath and the name of a new zip file.
+ */
+final class SampleLogs {
+    private static final int SENSORS = 12;
+    private static final int COMMANDS = 4_000;
+    private static final long START_MILLIS = 1_800_000_000_000L;
+
+    private final Map<String, Registration> placed = new HashMap<>();
+    private final SplittableRandom random;
+    private final Kind kind;
+    private final ShardState state;
+    private long version;
+    private long tickMillis;
+
+    private SampleLogs(Kind kind) {
+        this.kind = kind;
+        this.random = new SplittableRandom(kind.family().ordinal());
+        Open.Builder open = Open.newBuilder().setKind(KindSpecs.of(kind, 1)).setToCell(Long.MAX_VALUE);
+        this.state = ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
+    }
+
+    public static void main(String[] arguments) throws IOException {
+        try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
+            for (Kind kind : List.of(Kind.BIKE_DOCK, Kind.AIR_MONITOR, Kind.PARKING_BAY)) {
+                String name = WireNames.of(kind.family());
+                try (OutputStream log = Files.newOutputStream(zip.getPath(name + ".log"));
+                        OutputStream snapshot = Files.newOutputStream(zip.getPath(name + ".snapshot"))) {
+                    new SampleLogs(kind).write(log, snapshot);
+                }
+            }
+        }
+    }
+
+    private void write(OutputStream log, OutputStream snapshot) throws IOException {
+        for (int step = 0; step < COMMANDS; step++) {
+            Command.Builder command = Command.newBuilder();
+            if (step == 0) {
+                command.getContactsBuilder().setTerm(1).setOpensTerm(true);
+            } else if (step == COMMANDS / 4 || step == COMMANDS / 2) {
+                command.setDistrust(Distrust.newBuilder()
+                        .setSeqFloor(1_000_000L * step)
+                        .setKeepsReadings(step == COMMANDS / 2)
+                        .setCautious(true));
+            } else if (random.nextInt(12) == 0) {
+                changeRegistry(command);
+            } else {
+                command.setContacts(contacts());
+            }
+            command.build().writeDelimitedTo(log);
+            ReleasedLogTest.apply(state, command.build());
+        }
+        ShardImage.capture(state).get().writeTo(snapshot);
+    }
+
+    private void changeRegistry(Command.Builder command) {
+        String id = "d" + random.nextInt(SENSORS);
+        Registration old = placed.get(id);
+        if (old != null && random.nextInt(10) == 0) {
+            Leaver.Builder leaver = Leaver.newBuilder()
+                    .setId(id)
+                    .setVersion(++version)
+                    .setCell(Cells.of(old.getLat(), old.getLon()))
+                    .setMoves(random.nextBoolean());
+            if (random.nextBoolean()) {
+                command.getFreezeBuilder().addRows(leaver);
+            } else {
+                command.getDepartBuilder().addRows(leaver);
+            }
+            return;
+        }
+        Registration.Builder row = old != null
+                ? old.toBuilder()
+                : Registration.newBuilder()
+                        .setId(id)
+                        .setGateway("g0")
+                        .setLat(51.5)
+                        .setLon(random.nextInt(100) * 1e-4)
+                        .setReadsPerHour(30)
+                        .setReports(true);
+        switch (random.nextInt(8)) {
+            case 0, 1 -> row.setLat(51.5 + random.nextInt(4) * 5e-5);
+            case 2 ->
+                row.setAttributes(ByteString.copyFrom(
+                        Attributes.of(Map.of("n", "" + version)).packed()));
+            case 3 -> row.setGateway("g" + random.nextInt(2));
+            case 4 -> row.setReadsPerHour(random.nextBoolean() ? 30 : random.nextInt(1, 31));
+            case 5 -> row.setOutOfService(random.nextInt(4) == 0);
+            case 6 -> row.setReports(random.nextInt(4) > 0);
+            default -> row.setCapacity(kind.family() == Family.COUNT ? random.nextInt(5) * 10 : 0);
+        }
+        placed.put(id, row.setVersion(++version).build());
+        command.getPlaceBuilder()
+                .addRows(row)
+                .setAtMs(START_MILLIS + tickMillis)
+                .setNotesStays(true);
+    }
+
+    private Contacts.Builder contacts() {
+        tickMillis += random.nextInt(30_000);
+        long nowMillis = START_MILLIS + tickMillis;
+        SensorTable table = state.table;
+        Contacts.Builder entry =
+                Contacts.newBuilder().setTerm(1).setTickMs(tickMillis).setSeenChange(table.change());
+        String id = "d" + random.nextInt(SENSORS);
+        int slot = table.slotOf(id);
+        if (slot == SensorTable.NO_SLOT || random.nextInt(30) == 0) {
+            return entry.addGateways(GatewayNews.newBuilder()
+                    .setId("g" + random.nextInt(2))
+                    .setBootId(random.nextInt(8) == 0 ? 2 : 1)
+                    .setConditionValue(random.nextBoolean() ? 0 : random.nextInt(4))
+                    .setSinceMs(nowMillis - 5_000)
+                    .setAtMs(nowMillis));
+        }
+        if (table.has(slot, SensorTable.CHARGED)) {
+            return entry.addCloses(answer(id, table.lastSeq(slot)));
+        }
+        if (random.nextInt(4) == 0) {
+            return entry.addCrossings(Crossing.newBuilder()
+                    .setReport(answer(id, table.seq(slot) + 1).setEnding(Ending.ENDING_STALE_READING))
+                    .setGateway(table.gatewayId(slot))
+                    .setCell(table.cell(slot))
+                    .setHeardAtMs(nowMillis));
+        }
+        return entry.addCharges(Charge.newBuilder().setId(id).setCharge(charge(slot, nowMillis)));
+    }
+
+    private OpenCharge.Builder charge(int slot, long nowMillis) {
+        int budget = state.table.readsPerHour(slot);
+        OpenCharge.Builder charge = OpenCharge.newBuilder()
+                .setGateway(state.table.gatewayId(slot))
+                .setBootId(1)
+                .setChargedAtMs(nowMillis);
+        ArmTerms.Builder arm = ArmTerms.newBuilder()
+                .addEdges(kind.family() == Family.TWO_STATE ? 1 : 15)
+                .setMostReports(8)
+                .setGapMs((int) SharedBudget.leastGapMillis(30))
+                .setBurst(1)
+                .setPeriodMs(60_000);
+        return switch (random.nextInt(4)) {
+            case 0 -> charge.setArm(arm).setBudget(budget);
+            case 1 -> charge.setArm(ArmTerms.getDefaultInstance()).setBudget(budget);
+            default -> charge;
+        };
+    }
+
+    private Close.Builder answer(String id, long seq) {
+        return Close.newBuilder()
+                .setId(id)
+                .setSeq(seq)
+                .setEndingValue(random.nextInt(4) > 0 ? Ending.ENDING_READING_VALUE : random.nextInt(6))
+                .setValue(random.nextInt(kind.family() == Family.TWO_STATE ? 2 : 45))
+                .setAgeMs(random.nextInt(600_000))
+                .setHeldValue(random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
+                .setPaysForOldArm(true)
+                .setRules(Readings.RULES);
+    }
+}
