@@ -94,8 +94,12 @@ public interface Radio {
         }
     }
 
-    /** How a transmission ended. */
-    record Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean, Hold hold) {
+    /**
+     * How a transmission ended.
+     *
+     * @param problem what the operator should put right before this sensor's replies can be used in full; empty if nothing
+     */
+    record Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean, Hold hold, String problem) {
         public static final Reply NONE = new Reply(Result.RESULT_NO_REPLY, 0, OptionalLong.empty());
         public static final Reply OUT_OF_SERVICE = new Reply(Result.RESULT_OUT_OF_SERVICE, 0, OptionalLong.empty());
 
@@ -103,13 +107,26 @@ public interface Radio {
             this(result, value, ageMillis, false, Hold.UNKNOWN);
         }
 
+        public Reply(Result result, double value, OptionalLong ageMillis, boolean isBoolean, Hold hold) {
+            this(result, value, ageMillis, isBoolean, hold, "");
+        }
+
+        /** The sensor answered, but with nothing that can be used. */
+        public static Reply unusable(String problem) {
+            return NONE.withProblem(problem);
+        }
+
+        public Reply withProblem(String text) {
+            return new Reply(result, value, ageMillis, isBoolean, hold, ProblemText.clean(text));
+        }
+
         /** The same, from a sensor that said true or false and not a number. */
         public Reply asBoolean() {
-            return new Reply(result, value, ageMillis, true, hold);
+            return new Reply(result, value, ageMillis, true, hold, problem);
         }
 
         public Reply with(Hold held) {
-            return new Reply(result, value, ageMillis, isBoolean, held);
+            return new Reply(result, value, ageMillis, isBoolean, held, problem);
         }
 
         /** The sensor took this reading after the request was transmitted. */

@@ -330,7 +330,8 @@ public final class Relay implements Receiver {
         return outcome(job.key.sensor(), job.key.seq(), reply)
                 .setArming(hold.arming())
                 .setEdges(hold.edges())
-                .setBurst(hold.burst());
+                .setBurst(hold.burst())
+                .setProblem(reply.problem());
     }
 
     private static Outcome.Builder outcome(String sensor, long seq, Radio.Reply reply) {

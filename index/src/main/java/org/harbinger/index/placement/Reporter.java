@@ -153,6 +153,11 @@ public final class Reporter {
                     report.addAllSilentGateways(faults.silentGateways())
                             .setOffenders(faults.offenders())
                             .addAllSomeOffenders(faults.someOffenders());
+                    faults.problems()
+                            .forEach(shared -> report.addSensorProblemsBuilder()
+                                    .setGateway(shared.gateway())
+                                    .setProblem(shared.problem())
+                                    .addAllSomeSensors(shared.someSensors()));
                 }
             }
             heartbeat.addReplicas(report);

@@ -13,6 +13,7 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.protocol.ProblemText;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Result;
@@ -127,6 +128,8 @@ final class Settlement {
                 .setBurst(outcome.getBurst())
                 .setDoubtMs(outcome.getDoubtMs())
                 .setEndpoint(outcome.getEndpoint())
+                .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR)
+                .setProblem(ProblemText.clean(outcome.getProblem()))
                 .setPaysForOldArm(true)
                 .setRules(Readings.RULES);
         return outcome.hasAgeMs() ? close.setAgeMs(outcome.getAgeMs()) : close;
@@ -137,9 +140,9 @@ final class Settlement {
         return switch (result) {
             case RESULT_READING -> Ending.ENDING_READING;
             case RESULT_STALE_READING -> Ending.ENDING_STALE_READING;
-            case RESULT_NO_REPLY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NO_REPLY;
+            case RESULT_NO_REPLY -> Ending.ENDING_NO_REPLY;
             case RESULT_OUT_OF_SERVICE -> Ending.ENDING_OUT_OF_SERVICE;
-            case RESULT_BUSY -> Ending.ENDING_NOT_SENT;
+            case RESULT_BUSY, RESULT_UNKNOWN_SENSOR -> Ending.ENDING_NOT_SENT;
             case RESULT_EXPIRED, RESULT_UNSPECIFIED, UNRECOGNIZED -> Ending.ENDING_UNKNOWN;
         };
     }

@@ -115,11 +115,17 @@ public final class Accounts {
         }
         state.openCharges.remove(close.getId());
         table.setFlag(slot, SensorTable.CHARGED, false);
-        if (close.getEnding() != Ending.ENDING_NOT_SENT) {
+        boolean mayHaveBeenSent = close.getEnding() != Ending.ENDING_NOT_SENT;
+        if (mayHaveBeenSent) {
             table.setFullAtMillis(
                     slot,
                     Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
             ArmBudgets.closed(state, slot, close, charge);
+        } else if (close.getUnknownSensor()) {
+            ArmBudgets.closedAsUnknown(state, slot, close, charge);
+        }
+        // A sensor that its gateway does not know counts as silent, so that it is asked for less and less often.
+        if (mayHaveBeenSent || close.getUnknownSensor()) {
             if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
                 state.contents.planner().onLostOutcome(slot, charge.getChargedAtMs());
             } else {

@@ -105,6 +105,20 @@ public final class ArmBudgets {
         }
     }
 
+    /**
+     * The gateway does not know the sensor, and sent nothing. If this charge began the split, there is no arm, and the split
+     * ends at no cost. The ledger shows whether it has been lost since, which would be a second reason for the split: its
+     * assumed debt would not have allowed the charge. Any other arm stays out of reach, so a cancel counts as a failed try.
+     */
+    static void closedAsUnknown(ShardState state, int slot, Close close, OpenCharge charge) {
+        boolean beganSplit = charge.getArm().getEdgesCount() > 0 && charge.getSkipped() == 0;
+        if (beganSplit && Ledger.allows(state.table.fullAtMillis(slot), charge.getTickMs())) {
+            endSplit(state, slot, origin(state, slot), false, false);
+        } else {
+            noteHeld(state, slot, close, charge);
+        }
+    }
+
     private static void noteHeld(ShardState state, int slot, Close close, OpenCharge charge) {
         Origin before = origin(state, slot);
         boolean arms = charge.getArm().getEdgesCount() > 0;

@@ -12,12 +12,13 @@ import org.harbinger.index.shard.wire.GatewayNews;
  * @param offenders how many of its sensors have broken an arm
  * @param someOffenders the ids of the first few
  */
-public record FieldFaults(List<String> silentGateways, int offenders, List<String> someOffenders) {
-    static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of());
+public record FieldFaults(
+        List<String> silentGateways, int offenders, List<String> someOffenders, List<SensorProblems.Shared> problems) {
+    static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of(), List.of());
 
     private static final int MOST_NAMED = 10;
 
-    static FieldFaults of(ShardState state) {
+    static FieldFaults of(ShardState state, SensorProblems problems) {
         SensorTable table = state.table;
         int[] offenders = IntStream.range(0, table.mayHave(SensorTable.OFFENDER) ? table.slots() : 0)
                 .filter(slot -> table.isLive(slot) && table.has(slot, SensorTable.OFFENDER))
@@ -25,7 +26,8 @@ public record FieldFaults(List<String> silentGateways, int offenders, List<Strin
         return new FieldFaults(
                 silentGateways(state),
                 offenders.length,
-                IntStream.of(offenders).limit(MOST_NAMED).mapToObj(table::id).toList());
+                IntStream.of(offenders).limit(MOST_NAMED).mapToObj(table::id).toList(),
+                problems.current(table));
     }
 
     /** The table remembers a gateway after its last sensor has left. */
