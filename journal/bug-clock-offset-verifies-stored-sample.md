@@ -14,5 +14,7 @@
 
 **Cost.** A device that measures on request loses one verification after a reply with a stray time.
 
-**What is left.** That is an open bug. With no `Date`, as over CoAP, a sample can still verify if the reply that hits the window is the device's first since the gateway started, or the second to do so with no stray time between. So it can if the clock is ahead by under a second or two, which a `Date` may not show; the sample is then as much older.
-A device that measures on request by a right clock sends the same bytes, and the tutorial promises that it verifies. Only giving that up would close it. `DeviceClockTest.aFirstReplyOf20SecondsAgoFromAClockThatIsAsFarAheadVerifiesNothing` is expected to fail.
+**What was left in 0.2.0.** That was an open bug. With no `Date`, as over CoAP, a sample can still verify if the reply that hits the window is the device's first since the gateway started, or the second to do so with no stray time between. So it can if the clock is ahead by under a second or two, which a `Date` may not show; the sample is then as much older.
+A device that measures on request by a right clock sends the same bytes, and the tutorial promises that it verifies. Only giving that up would close it. `DeviceClockTest.aFirstReplyOf20SecondsAgoFromAClockThatIsAsFarAheadVerifiesNothing` was expected to fail.
+
+**Outcome.** Closed by giving that up: see [declared replies](declared-replies.md). A reply with a time verifies only if the device list says `measures_on_request`, and `DeviceClock` is gone. The test is now an ordinary one, and passes.

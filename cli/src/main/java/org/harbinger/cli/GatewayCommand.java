@@ -10,7 +10,6 @@ import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
-import org.harbinger.transfer.DeviceList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,11 +29,14 @@ final class GatewayCommand implements Callable<Integer> {
             names = "--devices",
             required = true,
             paramLabel = "FILE",
-            description = "The devices, in the columns id and url.")
+            description = "The devices, in the columns id and url. Further columns declare how each reply is read.")
     Path devices;
 
     @Mixin
     FileOptions reading = new FileOptions();
+
+    @Mixin
+    ReplyOptions replies = new ReplyOptions();
 
     @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where index servers reach it.")
     String address = "127.0.0.1:7500";
@@ -67,7 +69,7 @@ final class GatewayCommand implements Callable<Integer> {
         Credentials own = Credentials.load(credentials, Role.GATEWAY, id).watched();
         try (RealHost host = RealHost.startWithoutDisk(1, own);
                 DeviceRadio radio = new DeviceRadio(
-                        DeviceList.read(reading.source(devices)),
+                        replies.read(reading.source(devices)),
                         Duration.ofMillis(timeoutMillis),
                         udpPort,
                         own.secret(),

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,8 @@ import java.util.function.Consumer;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Option;
+import org.eclipse.californium.core.coap.OptionNumberRegistry;
 import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
@@ -44,6 +47,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     /** MAX_TRANSMIT_SPAN (RFC 7252, 4.8.2): a notification may be repeated for this long, and no copy says which it is. */
     static final long REPEAT_SPAN_MILLIS = 45_000;
 
+    private static final int MAX_PAYLOAD_BYTES = 1_024;
     private static final int REGISTER = 0;
     private static final int DEREGISTER = 1;
 
@@ -98,7 +102,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     public Optional<Answer> ask(URI device, Duration patience) throws IOException {
         Request request = get(device);
         request.setConfirmable(false).setToken(Bytes.createBytes(random, Tokens.BYTES));
-        return exchange(request, null, patience).flatMap(response -> answerIn(response, OptionalLong.empty()));
+        return exchange(request, null, patience).map(response -> answerIn(response, OptionalLong.empty()));
     }
 
     /** Sends an arm or a cancel. If the device may hold other conditions than the arm's, it sends a cancel for those. */
@@ -171,13 +175,16 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private static Armed armed(Optional<Response> answer, Hold hold) {
         return new Armed(
-                answer.flatMap(response -> answerIn(
+                answer.map(response -> answerIn(
                         response, response.getType() == CoAP.Type.ACK ? OptionalLong.empty() : OptionalLong.of(0))),
                 hold);
     }
 
     /** Whether an answer shows that the device holds nothing under its token. Other errors may come before it has looked. */
     private static boolean endsObserving(Response response) {
+        if (unknownCriticalOption(response).isPresent()) {
+            return false;
+        }
         return switch (response.getCode()) {
             case BAD_REQUEST, BAD_OPTION, NOT_FOUND -> true;
             default -> response.isSuccess() && !isObserved(response);
@@ -223,7 +230,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                 open.next.begin(response.getOptions().getObserve(), nowMillis());
                 observations.put(key, open.next);
             }
-            socket.answer(response, from, true);
+            socket.answer(response, from, unknownCriticalOption(response).isEmpty());
             open.response.complete(Optional.of(response));
         } else if (observation != null && !inAcknowledgement) {
             notified(key, observation, response);
@@ -244,7 +251,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                 goesOn
                         ? observation.seqOf(response.getOptions().getObserve(), response.getMID(), nowMillis())
                         : observation.end(),
-                goesOn ? answerIn(response, OptionalLong.empty()) : Optional.empty(),
+                goesOn ? Optional.of(answerIn(response, OptionalLong.empty())) : Optional.empty(),
                 accepted -> socket.answer(response, key.device(), accepted));
     }
 
@@ -253,18 +260,35 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         return response.isSuccess() && response.getOptions().hasObserve();
     }
 
-    private static Optional<Answer> answerIn(Response response, OptionalLong ageMillis) {
-        return response.isSuccess()
-                        && response.getPayloadSize() <= Payloads.MAX_BYTES
-                        && isWholeText(response.getOptions())
-                ? Optional.of(new Answer(response.getPayload(), ageMillis, OptionalLong.empty()))
-                : Optional.empty();
+    private static Answer answerIn(Response response, OptionalLong ageMillis) {
+        OptionSet options = response.getOptions();
+        OptionalInt critical = unknownCriticalOption(response);
+        if (critical.isPresent()) {
+            return Answer.flawed("the reply has the unknown critical CoAP option " + critical.getAsInt());
+        }
+        if (!response.isSuccess()) {
+            return Answer.flawed("the reply has the CoAP code " + response.getCode());
+        }
+        if (options.hasBlock2()
+                && (options.getBlock2().isM() || options.getBlock2().getNum() > 0)) {
+            return Answer.flawed("the reply is one CoAP block of several");
+        }
+        if (response.getPayloadSize() > MAX_PAYLOAD_BYTES) {
+            return Answer.flawed("the reply has over " + MAX_PAYLOAD_BYTES + " bytes");
+        }
+        // The byte for 53 would pass for the digit 5.
+        if (options.hasContentFormat() && !MediaTypeRegistry.isPrintable(options.getContentFormat())) {
+            return Answer.flawed("the reply's CoAP content format is neither text nor JSON");
+        }
+        return new Answer(response.getPayload(), ageMillis);
     }
 
-    /** A binary format must not be read as text, or the byte for 53 would pass for the digit 5. */
-    private static boolean isWholeText(OptionSet options) {
-        boolean more = options.hasBlock2() && options.getBlock2().isM();
-        return !more && (!options.hasContentFormat() || MediaTypeRegistry.isPrintable(options.getContentFormat()));
+    /** Such an option may change what the rest of a response means, as OSCORE's does (RFC 7252, 5.4.1). */
+    private static OptionalInt unknownCriticalOption(Response response) {
+        return response.getOptions().asSortedList().stream()
+                .mapToInt(Option::getNumber)
+                .filter(number -> OptionNumberRegistry.isCritical(number) && number != OptionNumberRegistry.BLOCK2)
+                .findFirst();
     }
 
     private static Key keyOf(Request request) {

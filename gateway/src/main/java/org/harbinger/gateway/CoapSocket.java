@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CoapSocket implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoapSocket.class);
-    private static final int MOST_DATAGRAM_BYTES = 2_048;
+    /** All that UDP can carry. A longer datagram would be cut short in silence. */
+    private static final int MOST_DATAGRAM_BYTES = 65_535;
 
     private final DatagramChannel channel = DatagramChannel.open();
 

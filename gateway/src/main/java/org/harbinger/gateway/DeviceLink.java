@@ -8,8 +8,21 @@ import java.util.OptionalLong;
 
 /** One way of asking a device. */
 interface DeviceLink {
-    /** A successful answer, its age if it came from a cache, and when the device says that it made it. */
-    record Answer(byte[] body, OptionalLong cachedMillis, OptionalLong dateMillis) {}
+    /**
+     * What a device answered.
+     *
+     * @param cachedMillis its age, if it may have come from a cache
+     * @param flaw why the body cannot be used, in words for the operator; empty if it can
+     */
+    record Answer(byte[] body, OptionalLong cachedMillis, String flaw) {
+        Answer(byte[] body, OptionalLong cachedMillis) {
+            this(body, cachedMillis, "");
+        }
+
+        static Answer flawed(String flaw) {
+            return new Answer(new byte[0], OptionalLong.empty(), flaw);
+        }
+    }
 
     /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
     Optional<Answer> ask(URI device, Duration patience) throws IOException;

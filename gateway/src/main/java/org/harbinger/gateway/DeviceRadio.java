@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
@@ -23,27 +22,30 @@ import org.slf4j.LoggerFactory;
 /** Reaches real devices. Each transmission is one request, on a virtual thread of its own. */
 public final class DeviceRadio implements Radio, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
-    private static final long OLD_MILLIS = 3_600_000;
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
 
-    private final Map<String, URI> devices;
+    private final Map<String, Device> devices;
     private final Duration patience;
     private final SampleClock clock;
     private final Addresses addresses;
-    private final Map<String, DeviceClock> deviceClocks = new ConcurrentHashMap<>();
     private final HttpLink http;
     private final CoapLink coap;
     private volatile @Nullable Listener listener;
 
     /** Armed devices report to {@code coapPort} under tokens made from {@code secret}, so keep both across starts. */
     public DeviceRadio(
-            Map<String, URI> devices, Duration patience, int coapPort, String secret, EventLoopGroup loops, Clock clock)
+            Map<String, Device> devices,
+            Duration patience,
+            int coapPort,
+            String secret,
+            EventLoopGroup loops,
+            Clock clock)
             throws IOException {
         this(devices, patience, coapPort, secret, loops, clock, new Addresses());
     }
 
     DeviceRadio(
-            Map<String, URI> devices,
+            Map<String, Device> devices,
             Duration patience,
             int coapPort,
             String secret,
@@ -66,29 +68,28 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     @Override
     public CompletableFuture<?> prepare(String sensor) {
-        return addresses.lookUp(Objects.requireNonNull(devices.get(sensor)));
+        return addresses.lookUp(device(sensor).url());
     }
 
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
-        URI device = Objects.requireNonNull(devices.get(sensor));
+        URI device = device(sensor).url();
         start(
                 sensor,
                 done,
-                sentMillis ->
-                        replyIn((isCoap(device) ? coap : http).ask(device, patience), sentMillis, clockOf(sensor)));
+                sentMillis -> replyIn(sensor, (isCoap(device) ? coap : http).ask(device, patience), sentMillis));
     }
 
     @Override
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-        URI device = Objects.requireNonNull(devices.get(sensor));
+        URI device = device(sensor).url();
         if (!isCoap(device)) {
             Radio.super.transmit(sensor, seq, arm, done);
             return;
         }
         start(sensor, done, sentMillis -> {
             CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
-            return replyIn(armed.answer(), sentMillis, clockOf(sensor)).with(armed.hold());
+            return replyIn(sensor, armed.answer(), sentMillis).with(armed.hold());
         });
     }
 
@@ -108,24 +109,26 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     private void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept) {
-        // A report may be a late repeat, so its time says nothing of the device's clock.
-        Objects.requireNonNull(listener)
-                .heard(sensor, seq, replyIn(report, clock.wallMillis(), new DeviceClock()), accept);
+        Objects.requireNonNull(listener).heard(sensor, seq, replyIn(sensor, report, clock.wallMillis()), accept);
     }
 
     private static boolean isCoap(URI device) {
         return device.getScheme().equals("coap");
     }
 
-    private DeviceClock clockOf(String sensor) {
-        return deviceClocks.computeIfAbsent(sensor, _ -> new DeviceClock());
+    private Device device(String sensor) {
+        return Objects.requireNonNull(devices.get(sensor));
     }
 
-    private Reply replyIn(Optional<Answer> answer, long sentMillis, DeviceClock deviceClock) {
-        long receivedMillis = clock.wallMillis();
-        answer.ifPresent(given -> given.dateMillis().ifPresent(date -> deviceClock.noteDate(date, receivedMillis)));
-        return answer.map(given ->
-                        Payloads.read(given.body(), given.cachedMillis(), sentMillis, receivedMillis, deviceClock))
+    private Reply replyIn(String sensor, Optional<Answer> answer, long sentMillis) {
+        return answer.map(given -> given.flaw().isEmpty()
+                        ? Payloads.read(
+                                given.body(),
+                                device(sensor).format(),
+                                given.cachedMillis(),
+                                sentMillis,
+                                clock.wallMillis())
+                        : Reply.unusable(given.flaw()))
                 .orElse(Reply.NONE);
     }
 
@@ -148,11 +151,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private Reply read(String sensor, Asking asking) {
         try {
             Reply reply = asking.ask(clock.wallMillis());
-            if (reply.result() == Result.RESULT_NO_REPLY) {
-                LOG.info("No usable reply from {}", sensor);
-            } else if (reply.result() == Result.RESULT_STALE_READING
-                    && reply.ageMillis().orElse(Long.MAX_VALUE) > OLD_MILLIS) {
-                LOG.info("The reply from {} holds a time that is over an hour old, or that cannot be read", sensor);
+            if (!reply.problem().isEmpty()) {
+                LOG.info("{}: {}", sensor, reply.problem());
+            } else if (reply.result() == Result.RESULT_NO_REPLY) {
+                LOG.info("No reply from {}", sensor);
             }
             return reply;
         } catch (MessageIds.NoneFree e) {

@@ -22,13 +22,13 @@ final class Devices {
     private Devices() {}
 
     /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. */
-    static Map<String, URI> distinct(Map<String, URI> listed) {
+    static Map<String, Device> distinct(Map<String, Device> listed) {
         Map<Resource, String> owners = new HashMap<>();
-        Map<String, URI> devices = new HashMap<>();
-        new TreeMap<>(listed).forEach((id, url) -> {
-            String owner = owners.putIfAbsent(resourceOf(url), id);
+        Map<String, Device> devices = new HashMap<>();
+        new TreeMap<>(listed).forEach((id, device) -> {
+            String owner = owners.putIfAbsent(resourceOf(device.url()), id);
             if (owner == null) {
-                devices.put(id, url);
+                devices.put(id, device);
             } else {
                 LOG.warn("{} has the same url as {}, and will not be read: a device has only one budget", id, owner);
             }

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** How old an HTTP answer's headers say that it is (RFC 9110, 6.6.1 and 8.8.2; RFC 9111, 5.1). The oldest counts. */
 final class HeaderAge {
@@ -58,13 +57,6 @@ final class HeaderAge {
             }
         });
         return ages.build().max();
-    }
-
-    /** Empty if there is none that can be read. */
-    static OptionalLong dateOf(HttpHeaders headers) {
-        return Stream.ofNullable(DateFormatter.parseHttpDate(headers.get(HttpHeaderNames.DATE, "")))
-                .mapToLong(date -> date.toInstant().toEpochMilli())
-                .findAny();
     }
 
     private static OptionalLong millisBefore(HttpHeaders headers, CharSequence name, long sentMillis) {

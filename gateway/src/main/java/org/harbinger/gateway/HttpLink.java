@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -27,7 +28,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -39,6 +39,7 @@ import org.harbinger.runtime.NettyTransport;
  * both silently repeat a GET whose connection closes before the reply.
  */
 final class HttpLink implements DeviceLink {
+    private static final int MAX_BODY_BYTES = 65_536;
     private static final Pattern TEXT_TYPE = Pattern.compile("(?i)text/.*|.*(json|javascript) *");
 
     private final Bootstrap bootstrap;
@@ -77,7 +78,7 @@ final class HttpLink implements DeviceLink {
                         channel.pipeline()
                                 .addLast(
                                         new HttpClientCodec(),
-                                        new HttpObjectAggregator(Payloads.MAX_BYTES),
+                                        new HttpObjectAggregator(MAX_BODY_BYTES),
                                         new Exchange(device, sentMillis, answer));
                     }
                 })
@@ -123,18 +124,23 @@ final class HttpLink implements DeviceLink {
             if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
                 return;
             }
-            OptionalLong cachedMillis =
-                    HeaderAge.of(response.headers().copy().add(response.trailingHeaders()), sentMillis);
-            boolean good = response.decoderResult().isSuccess()
-                    && response.status().equals(HttpResponseStatus.OK)
-                    && isText(response);
-            answer.complete(
-                    good
-                            ? Optional.of(new Answer(
-                                    ByteBufUtil.getBytes(response.content()),
-                                    cachedMillis,
-                                    HeaderAge.dateOf(response.headers())))
-                            : Optional.empty());
+            answer.complete(Optional.of(answerIn(response)));
+        }
+
+        private Answer answerIn(FullHttpResponse response) {
+            if (response.decoderResult().isFailure()) {
+                return Answer.flawed("the reply is not valid HTTP");
+            }
+            if (!response.status().equals(HttpResponseStatus.OK)) {
+                return Answer.flawed(
+                        "the reply has the HTTP status " + response.status().code());
+            }
+            if (!isText(response)) {
+                return Answer.flawed("the reply's Content-Type is neither text nor JSON");
+            }
+            return new Answer(
+                    ByteBufUtil.getBytes(response.content()),
+                    HeaderAge.of(response.headers().copy().add(response.trailingHeaders()), sentMillis));
         }
 
         /** The byte for 53 would pass for the digit 5. A JSON object is known for one under any type. */
@@ -153,7 +159,11 @@ final class HttpLink implements DeviceLink {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            answer.complete(Optional.empty()); // Or the close would pass off part of such a body as the whole.
+            // Or the close would pass off part of such a body as the whole.
+            answer.complete(
+                    cause instanceof TooLongFrameException
+                            ? Optional.of(Answer.flawed("the reply has over " + MAX_BODY_BYTES + " bytes"))
+                            : Optional.empty());
             context.close();
         }
     }

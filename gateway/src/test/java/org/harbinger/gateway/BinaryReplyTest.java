@@ -11,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HexFormat;
 import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +42,7 @@ class BinaryReplyTest {
         "text/plain, 3700"
     })
     void aBinaryNumberIsNoReply(String type, String hex) throws IOException {
-        assertThat(read(type, hex)).isEqualTo(Reply.NONE);
+        assertThat(read(type, hex).result()).isEqualTo(Result.RESULT_NO_REPLY);
     }
 
     @ParameterizedTest
@@ -73,7 +74,7 @@ class BinaryReplyTest {
             URI url = URI.create("http://127.0.0.1:" + device.getAddress().getPort());
             return new HttpLink(loops, STILL, new Addresses())
                     .ask(url, Duration.ofSeconds(30))
-                    .map(answer -> Payloads.read(answer.body(), answer.cachedMillis(), 0, 0, new DeviceClock()))
+                    .map(answer -> Payloads.read(answer.body(), ReplyFormat.UNDECLARED, answer.cachedMillis(), 0, 0))
                     .orElse(Reply.NONE);
         } finally {
             device.stop(0);

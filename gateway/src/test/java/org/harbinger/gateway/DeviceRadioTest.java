@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,11 +29,15 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
+import org.eclipse.californium.core.coap.Option;
+import org.eclipse.californium.core.coap.OptionSet;
 import org.eclipse.californium.core.coap.Response;
+import org.eclipse.californium.core.coap.option.OpaqueOptionDefinition;
 import org.eclipse.californium.core.network.serialization.UdpDataParser;
 import org.eclipse.californium.core.network.serialization.UdpDataSerializer;
 import org.harbinger.protocol.Radio.Reply;
@@ -54,6 +59,8 @@ class DeviceRadioTest {
     /** 2027-01-15T08:00:00.4Z. */
     private volatile LongSupplier wall = () -> 1_800_000_000_400L;
 
+    private ReplyFormat format = ReplyFormat.UNDECLARED;
+
     @TempDir
     Path folder;
 
@@ -70,12 +77,12 @@ class DeviceRadioTest {
             device.put("/long", "7" + " ".repeat(900));
 
             assertThat(read(device.url("/bikes"))).isEqualTo(Reply.fresh(7));
-            assertThat(read(device.url("/missing"))).isEqualTo(Reply.NONE);
+            assertThat(read(device.url("/missing"))).isEqualTo(Reply.unusable("the reply has the CoAP code 4.04"));
             // Waited for past CoAP's first retransmission, which would come after 2 to 3 s.
             assertThat(read(device.url("/bikes"))).isEqualTo(Reply.NONE);
             assertThat(read(device.url("/example_data")))
                     .as("an answer in several blocks")
-                    .isEqualTo(Reply.NONE);
+                    .isEqualTo(Reply.unusable("the reply is one CoAP block of several"));
             assertThat(device.stop("c:GET")).hasSize(4);
         }
     }
@@ -84,12 +91,40 @@ class DeviceRadioTest {
     void aCoapAnswerInABinaryFormatIsNotReadAsText() throws Exception {
         assertThat(readCoapByte('5', MediaTypeRegistry.TEXT_PLAIN)).isEqualTo(Reply.fresh(5));
         assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_JSON)).isEqualTo(Reply.fresh(5));
-        assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_CBOR)).isEqualTo(Reply.NONE);
+        Reply binary = Reply.unusable("the reply's CoAP content format is neither text nor JSON");
+        assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_CBOR)).isEqualTo(binary);
         assertThat(readCoapByte('5', MediaTypeRegistry.APPLICATION_OCTET_STREAM))
-                .isEqualTo(Reply.NONE);
+                .isEqualTo(binary);
+    }
+
+    @Test
+    void aCoapBlockIsAReadingOnlyIfItIsTheOnlyOne() throws Exception {
+        Reply part = Reply.unusable("the reply is one CoAP block of several");
+        assertThat(readCoapByte('5', options -> options.setBlock2(0, false, 0))).isEqualTo(Reply.fresh(5));
+        assertThat(readCoapByte('5', options -> options.setBlock2(0, true, 0))).isEqualTo(part);
+        assertThat(readCoapByte('5', options -> options.setBlock2(0, false, 3))).isEqualTo(part);
+    }
+
+    /** Odd numbers are critical. The library knows 9, OSCORE's, but the gateway does not act on it. */
+    @Test
+    void aCoapAnswerWithAnUnknownCriticalOptionIsNoReading() throws Exception {
+        for (int number : new int[] {9, 31, 2_049, 65_001}) {
+            assertThat(readCoapByte('5', options -> options.addOption(option(number))))
+                    .isEqualTo(Reply.unusable("the reply has the unknown critical CoAP option " + number));
+        }
+        assertThat(readCoapByte('5', options -> options.addOption(option(65_000))))
+                .isEqualTo(Reply.fresh(5));
+    }
+
+    private static Option option(int number) {
+        return new OpaqueOptionDefinition(number, "test").create(new byte[] {1});
     }
 
     private Reply readCoapByte(char payload, int format) throws Exception {
+        return readCoapByte(payload, options -> options.setContentFormat(format));
+    }
+
+    private Reply readCoapByte(char payload, Consumer<OptionSet> options) throws Exception {
         try (DatagramSocket device = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
             FutureTask<Reply> reply =
                     new FutureTask<>(() -> read("coap://127.0.0.1:" + device.getLocalPort() + "/bikes"));
@@ -100,7 +135,7 @@ class DeviceRadioTest {
             Message request = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
             Response response = new Response(CoAP.ResponseCode.CONTENT);
             response.setType(CoAP.Type.NON).setMID(1).setToken(request.getToken());
-            response.setPayload(new byte[] {(byte) payload}).getOptions().setContentFormat(format);
+            options.accept(response.setPayload(new byte[] {(byte) payload}).getOptions());
             packet.setData(new UdpDataSerializer().getByteArray(response));
             device.send(packet);
             return reply.get();
@@ -128,7 +163,7 @@ class DeviceRadioTest {
             assertThat(read(base + "/bikes")).isEqualTo(Reply.fresh(7));
             assertThat(read(base + "/cached")).isEqualTo(Reply.aged(7, 60_000));
             assertThat(read(base + "/hang-up")).isEqualTo(Reply.NONE);
-            assertThat(read(base + "/moved")).isEqualTo(Reply.NONE);
+            assertThat(read(base + "/moved")).isEqualTo(Reply.unusable("the reply has the HTTP status 302"));
         } finally {
             device.stop(0);
         }
@@ -167,17 +202,30 @@ class DeviceRadioTest {
     }
 
     @Test
-    void aTimeThatLooksLikeNowVerifiesNothingIfTheDevicesDateIsAhead() throws Exception {
+    void aTimeThatLooksLikeNowVerifiesOnlyIfTheDeviceIsDeclaredToMeasureOnRequest() throws Exception {
         String answer = "HTTP/1.1 200 OK\r\nDate: Fri, 15 Jan 2027 %s GMT\r\n\r\n{\"value\": 7%s}";
         String time = ", \"time\": 1800000000400";
 
         assertThat(readHttpBytes(answer.formatted("08:00:20", time), false)).isEqualTo(Reply.aged(7, 0));
-        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.fresh(7));
+        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.aged(7, 0));
         assertThat(readHttpBytes(answer.formatted("08:00:20", ""), false)).isEqualTo(Reply.fresh(7));
+        format = ReplyFormat.parse("", "", "", "", true);
+        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.fresh(7));
     }
 
     @Test
-    void anHttpAnswerThatACacheOwnsUpToVerifiesNothing() throws Exception {
+    void aLongHttpAnswerIsReadUpToItsLimit() throws Exception {
+        String head = "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n";
+        assertThat(readHttpBytes(head.formatted(65_536) + "7" + " ".repeat(65_535), false))
+                .isEqualTo(Reply.fresh(7));
+        assertThat(readHttpBytes(head.formatted(65_537) + "7", false))
+                .isEqualTo(Reply.unusable("the reply has over 65536 bytes"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anHttpAnswerThatACacheOwnsUpToVerifiesNothing(boolean measuresOnRequest) throws Exception {
+        format = ReplyFormat.parse("", "", "", "", measuresOnRequest);
         for (String header : List.of(
                 "Warning: 110 - \"Response is Stale\"",
                 "Warning: 214 a \"Transformed\", 111 a \"Revalidation Failed\"",
@@ -295,7 +343,13 @@ class DeviceRadioTest {
             URI url = URI.create(
                     scheme + "://localhost:" + (scheme.equals("http") ? http.getLocalPort() : coap.getLocalPort()));
             try (DeviceRadio radio = new DeviceRadio(
-                    Map.of("s", url), Duration.ofSeconds(30), 0, "secret", loops, RealHost.CLOCK, addresses)) {
+                    Map.of("s", new Device(url, format)),
+                    Duration.ofSeconds(30),
+                    0,
+                    "secret",
+                    loops,
+                    RealHost.CLOCK,
+                    addresses)) {
                 List<CompletableFuture<?>> prepared = List.of(radio.prepare("s"), radio.prepare("s"));
                 assertThat(prepared).noneMatch(CompletableFuture::isDone);
                 nameServer.complete(here);
@@ -357,7 +411,9 @@ class DeviceRadioTest {
         return reply.orTimeout(30, TimeUnit.SECONDS).join();
     }
 
-    private DeviceRadio radio(Map<String, URI> devices, Duration patience) throws IOException {
+    private DeviceRadio radio(Map<String, URI> urls, Duration patience) throws IOException {
+        Map<String, Device> devices = new HashMap<>();
+        urls.forEach((id, url) -> devices.put(id, new Device(url, format)));
         return new DeviceRadio(devices, patience, 0, "secret", loops, new Clock() {
             @Override
             public long monotonicNanos() {

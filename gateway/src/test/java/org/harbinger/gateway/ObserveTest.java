@@ -213,7 +213,9 @@ class ObserveTest implements Radio.Listener {
     void aDeviceThatFindsNothingUnderTheConditionsHasRefusedThem() throws Exception {
         try (Libcoap device = new Libcoap(folder);
                 DeviceRadio radio = radio(device.url("/missing"), 0)) {
-            assertThat(send(radio, 1, ARM).join()).isEqualTo(Reply.NONE.with(Hold.REFUSED.single()));
+            assertThat(send(radio, 1, ARM).join())
+                    .isEqualTo(
+                            Reply.unusable("the reply has the CoAP code 4.04").with(Hold.REFUSED.single()));
         }
     }
 
@@ -359,8 +361,13 @@ class ObserveTest implements Radio.Listener {
     }
 
     private DeviceRadio radio(String url, int port) throws IOException {
-        DeviceRadio radio =
-                new DeviceRadio(Map.of("s", URI.create(url)), Duration.ofSeconds(4), port, secret, loops, clock);
+        DeviceRadio radio = new DeviceRadio(
+                Map.of("s", new Device(URI.create(url), ReplyFormat.UNDECLARED)),
+                Duration.ofSeconds(4),
+                port,
+                secret,
+                loops,
+                clock);
         radio.listen(this);
         return radio;
     }

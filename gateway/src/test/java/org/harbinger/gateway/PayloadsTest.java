@@ -1,178 +1,239 @@
 package org.harbinger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.OptionalLong;
-import net.jqwik.api.Arbitraries;
-import net.jqwik.api.Arbitrary;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import net.jqwik.api.Provide;
 import net.jqwik.api.constraints.AlphaChars;
 import net.jqwik.api.constraints.StringLength;
 import org.harbinger.protocol.Radio.Reply;
+import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.Test;
 
+/** Replies are written with apostrophes for quotes. */
 class PayloadsTest {
     /** 2027-01-15T08:00:00Z. */
     private static final long SENT = 1_800_000_000_000L;
 
+    private static final ReplyFormat ON_REQUEST = ReplyFormat.parse("", "", "", "", true);
+    private static final ReplyFormat VALUE_ON_REQUEST = ReplyFormat.parse("/value", "", "", "", true);
+
     @Test
-    void aValueMeasuredOnRequestIsFresh() {
+    void aValueAloneIsMeasuredOnRequest() {
         assertThat(read("-0.25\n")).isEqualTo(Reply.fresh(-0.25));
         assertThat(read("true")).isEqualTo(Reply.fresh(1).asBoolean());
-        assertThat(read("{\"value\": 7, \"time\": 1800000000100}")).isEqualTo(Reply.fresh(7));
-        assertThat(read("{\"value\": 7, \"time\": \"2027-01-15T09:00:00.1+01:00\"}"))
+        assertThat(read("{'value': 450}")).isEqualTo(Reply.fresh(450));
+        assertThat(read("{'value': 7, 'is_renting': 1, 'out_of_service': false}"))
                 .isEqualTo(Reply.fresh(7));
     }
 
     @Test
-    void anOldValueIsNeverFreshHoweverQuicklyItComes() {
-        assertThat(read("{\"value\": 7, \"time\": 1797926400}")).isEqualTo(Reply.aged(7, 24 * 86_400_000L));
-        assertThat(Payloads.read(new byte[] {'7'}, OptionalLong.of(0), SENT, SENT, new DeviceClock()))
-                .isEqualTo(Reply.aged(7, 0));
+    void aTimeDatesTheValueInEachOfItsForms() {
+        for (String time : List.of(
+                "1799999400",
+                "1799999400000",
+                "1799999400000000",
+                "'1799999400'",
+                "'2027-01-15T08:50:00+01:00'",
+                "'2027-01-15 07:50:00Z'")) {
+            assertThat(read("{'value': 7, 'time': " + time + "}")).as(time).isEqualTo(Reply.aged(7, 600_000));
+        }
+        Reply old = read("{'value': 7, 'time': 1797926400}");
+        assertThat(old.withProblem("")).isEqualTo(Reply.aged(7, 24 * 86_400_000L));
+        assertThat(old.problem()).contains("over an hour old");
     }
 
     @Test
-    void aTimeAnHourAheadOrUnreadableLeavesTheAgeUnknown() {
-        for (String time : new String[] {"1800003600", "null", "-5", "\"2027-01-15T08:00:00\""}) {
-            assertThat(read("{\"value\": 7, \"time\": " + time + "}")).isEqualTo(Reply.stale(7));
+    void aTimeAnHourAheadOrUnreadableLeavesTheAgeUnknownAndIsNamed() {
+        for (String time : List.of("1800003600", "null", "-5", "86400", "'2027-01-15T08:00:00'", "{'hour': 8}")) {
+            Reply reply = read("{'value': 7, 'time': " + time + "}");
+            assertThat(reply.withProblem("")).as(time).isEqualTo(Reply.stale(7));
+            assertThat(reply.problem()).contains("time");
         }
     }
 
-    @Property(seed = "1")
-    void anOldValueIsNeverFreshWhateverItsTimeIsCalled(
-            @ForAll @AlphaChars @StringLength(min = 7, max = 12) String key, @ForAll("oldTimes") String time) {
-        for (String name : new String[] {key, "timestamp", "observedAt", "taken_at", "last_reported", "t"}) {
-            String member = "\"" + name + "\": " + time;
-            for (String rest :
-                    new String[] {member, "\"meta\": {" + member + "}", "\"time\": 1800000000100, " + member}) {
-                Reply reply = read("{\"value\": 3.41, " + rest + "}");
-                assertThat(reply).as(rest).isIn(Reply.stale(3.41), Reply.aged(3.41, 35 * 86_400_000L));
+    /** The device answered at once from a sample that was 3 s old, and the answer spent 3.2 s on the radio. */
+    @Test
+    void anAgeCountsBackFromTheRequestAndNeverVerifies() {
+        for (ReplyFormat format : List.of(ReplyFormat.UNDECLARED, ON_REQUEST, VALUE_ON_REQUEST)) {
+            assertThat(Payloads.read(bytes("{'value': 7, 'age': 3}"), format, OptionalLong.empty(), SENT, SENT + 3_200))
+                    .isEqualTo(Reply.aged(7, 3_000));
+            assertThat(read("{'value': 7, 'age': 0}", format))
+                    .as("whole seconds")
+                    .isEqualTo(Reply.aged(7, 0));
+            assertThat(read("{'value': 7, 'age': 0.0004}", format)).isEqualTo(Reply.aged(7, 0));
+            assertThat(Payloads.read(bytes("{'value': 7, 'age': 3}"), format, OptionalLong.of(2_000), SENT, SENT))
+                    .isEqualTo(Reply.aged(7, 5_000));
+        }
+    }
+
+    @Test
+    void aCacheOverrulesEveryDeclaration() {
+        for (ReplyFormat format : List.of(ReplyFormat.UNDECLARED, ON_REQUEST, VALUE_ON_REQUEST)) {
+            for (String body : List.of("{'value': 7}", "{'value': 7, 'time': 1800000000000}")) {
+                assertThat(Payloads.read(bytes(body), format, OptionalLong.of(0), SENT, SENT))
+                        .isEqualTo(Reply.aged(7, 0));
             }
         }
     }
 
-    @Provide
-    Arbitrary<String> oldTimes() {
-        return Arbitraries.of(
-                "1796976000",
-                "1796976000000",
-                "1796976000000000",
-                "\"1796976000\"",
-                "[1796976000]",
-                "\"2026-12-11T08:00:00Z\"",
-                "\"2026-12-11 08:00\"",
-                "\"11/12/2026\"",
-                "\"Fri, 11 Dec 2026 08:00:00 GMT\"",
-                "\"20261211T080000Z\"",
-                "\"5 weeks ago\"");
-    }
-
     @Test
-    void anAgeOrAWarningDatesAValueToo() {
-        assertThat(read("{\"value\": 7, \"age_s\": 60}")).isEqualTo(Reply.aged(7, 60_000));
-        assertThat(read("{\"value\": 7, \"ageMs\": 50}")).isEqualTo(Reply.aged(7, 50));
-        assertThat(read("{\"value\": 7, \"age\": 0}")).as("whole seconds").isEqualTo(Reply.aged(7, 0));
-        for (String member : new String[] {"\"stale\": true", "\"age_days\": 2", "\"observed_at\": \"dawn\""}) {
-            assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.stale(7));
+    void aDeviceMaySayThatItIsOutOfService() {
+        for (String member : List.of(
+                "'is_renting': false",
+                "'is_renting': 0",
+                "'in_service': false",
+                "'out_of_service': true",
+                "'in_service': true, 'out_of_service': 1")) {
+            assertThat(read("{'value': 7, " + member + "}")).as(member).isEqualTo(Reply.OUT_OF_SERVICE);
+            assertThat(read("{'value': 7, 'name': 'x', " + member + "}", VALUE_ON_REQUEST))
+                    .isEqualTo(Reply.OUT_OF_SERVICE);
         }
-    }
-
-    @Test
-    void membersThatSayNothingAgainstAValueLeaveItFresh() {
-        assertThat(read("""
-                        {"value": 7, "battery": 3.6, "serial": 1234567890, "firmware": "2024.1.3", "uptime": 99, "t": 21,
-                         "calibrated_at": "2020-01-01", "is_renting": true, "is_returning": false, "error": null,
-                         "fault": 0, "status": "OK", "name": "Market Square"}""")).isEqualTo(Reply.fresh(7));
     }
 
     @Test
     void aStoredWordThatADeviceIsOutOfServiceKeepsItsAge() {
-        assertThat(read("{\"is_renting\": false, \"age\": 600}")).isEqualTo(Reply.outOfService(600_000));
-        assertThat(read("{\"value\": 7, \"is_renting\": false, \"last_reported\": " + (SENT - 86_400_000) + "}"))
+        assertThat(read("{'is_renting': false, 'age': 600}")).isEqualTo(Reply.outOfService(600_000));
+        assertThat(read(
+                        "{'is_renting': false, 'last_reported': " + (SENT - 86_400_000) + "}",
+                        ReplyFormat.parse("/num_bikes_available", "/last_reported", "/is_renting", "", false)))
                 .isEqualTo(Reply.outOfService(86_400_000));
-        Reply undated = read("{\"is_renting\": false, \"stale\": true}");
-        assertThat(undated).isEqualTo(Reply.outOfService(undated.ageMillis().orElse(0)));
+        Reply undated = read("{'is_renting': false, 'time': 'dawn'}");
+        assertThat(undated.result()).isEqualTo(Result.RESULT_OUT_OF_SERVICE);
         assertThat(undated.ageMillis().orElseThrow()).isGreaterThan(366 * 86_400_000L);
     }
 
     @Test
-    void aDeviceMaySayThatItIsOutOfServiceOrFaulty() {
-        for (String member : new String[] {
-            "\"is_renting\": false", "\"is_installed\": 0", "\"outOfService\": true", "\"status\": \"CLOSED\""
-        }) {
-            assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.OUT_OF_SERVICE);
+    void anUndeclaredReplyIsNotUsedAndItsMembersAreNamed() {
+        assertThat(read("{'value': 7, 'status': 'defekt', 'name': 'Market 3'}"))
+                .isEqualTo(Reply.unusable(
+                        "the reply needs a value_path, since it has the undeclared members name, status"));
+        assertThat(read("{'value': 7, '\\u001b[2J" + "x".repeat(500) + "': 1}").problem())
+                .hasSize(200)
+                .contains("?[2J");
+    }
+
+    @Property(seed = "1")
+    void noOtherMemberIsPassedOver(@ForAll @AlphaChars @StringLength(min = 6, max = 12) String name) {
+        assertThat(read("{'value': 7, '" + name + "': true}", ON_REQUEST).problem())
+                .endsWith(name);
+    }
+
+    /** Each line was misread when members were judged by their words, or was a test of that. None may teach or reject. */
+    @Test
+    void noMemberThatOnceHadToBeJudgedIsUsed() throws IOException {
+        List<String> members;
+        try (InputStream file = getClass().getResourceAsStream("/undeclared-members.txt")) {
+            members = new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .toList();
         }
-        for (String member : new String[] {
-            "\"valid\": false", "\"error\": \"fan stalled\"", "\"status\": {\"fault\": 3}", "\"value\": 8"
-        }) {
-            assertThat(read("{\"value\": 7, " + member + "}")).as(member).isEqualTo(Reply.NONE);
+        assertThat(members).hasSizeGreaterThan(200);
+        for (String member : members) {
+            byte[] body = ("{\"value\": 0, " + member + "}").getBytes(StandardCharsets.UTF_8);
+            for (ReplyFormat format : List.of(ReplyFormat.UNDECLARED, ON_REQUEST)) {
+                Reply reply = Payloads.read(body, format, OptionalLong.empty(), SENT, SENT + 200);
+                assertThat(reply.withProblem("")).as(member).isIn(Reply.NONE, Reply.stale(0));
+                assertThat(reply.problem()).as(member).isNotEmpty();
+            }
         }
     }
 
     @Test
-    void aFaultCountsInAnyWordsAndAtAnyDepth() {
-        assertEachGives(Reply.NONE, """
-                "a": {"b": [{"c": {"errorCode": 12}}]}
-                "flags": ["low battery", "SENSOR_FAULT"]
-                "status": {"code": "E_FAILED"}
-                "status": 503
-                "health": "not ok"
-                "dataValid": "N"
-                "no_error": false
-                "valid": 0.0
-                """);
+    void aDeclaredValueIsReadWhateverStandsBesideIt() {
+        for (String member : List.of(
+                "'state': '412 µg/m³'",
+                "'name': 'Market 3'",
+                "'mac': '02:71:BF:10:22:A4'",
+                "'time': '12:00'",
+                "'time': 86400",
+                "'broken_docks': 1")) {
+            assertThat(read("{'value': 412, " + member + "}", VALUE_ON_REQUEST))
+                    .as(member)
+                    .isEqualTo(Reply.fresh(412));
+        }
+        assertThat(read("[{'a/b': {'v': '7.5'}}]", ReplyFormat.parse("/0/a~1b/v", "", "", "", true)))
+                .isEqualTo(Reply.fresh(7.5));
     }
 
     @Test
-    void aWordThatMayBeAboutSomethingElseNeitherVerifiesNorRejects() {
-        assertEachGives(Reply.aged(7, 0), """
-                "wifi": {"enabled": false}
-                "door": {"state": "closed"}
-                "status": "warming up"
-                "error_count": 3
-                "last_error": "fan stalled"
-                """);
+    void aDeclaredPathThatLeadsToNothingUsableIsNamed() {
+        ReplyFormat format = ReplyFormat.parse("/d/v", "/d/at", "/ok", "", true);
+        assertThat(read("{'ok': true, 'd': {'v': 7, 'at': 1800000000}}", format))
+                .isEqualTo(Reply.fresh(7));
+
+        assertThat(read("{'ok': true, 'd': {'v': 'n/a', 'at': 1800000000}}", format))
+                .isEqualTo(Reply.unusable("the reply has no number or boolean at /d/v"));
+        assertThat(read("{'ok': true, 'd': {'v': 7}}", format))
+                .isEqualTo(Reply.stale(7)
+                        .withProblem("the reply has no Unix time, or RFC 3339 time with an offset, at /d/at"));
+        for (String ok : List.of("", "'ok': 'yes', ", "'ok': 2, ", "'ok': [true], ", "'ok': null, ")) {
+            assertThat(read("{" + ok + "'d': {'v': 7, 'at': 1800000000}}", format))
+                    .isEqualTo(
+                            Reply.unusable("the reply does not say plainly whether the device is in service, at /ok"));
+        }
     }
 
     @Test
-    void theDenialOfAFaultIsNoFault() {
-        assertEachGives(Reply.fresh(7), """
-                "errors": []
-                "status": "No errors."
-                "meta": {"valid": true, "stale": false, "error_count": 0}
-                "error_free": true
-                "error_margin": 0.5
-                "state": "occupied", "name": "Bad Homburg"
-                "time": {"utc": "2027-01-15T08:00:00.1Z"}
-                """);
+    void aDeclaredPathVerifiesOnlyWithMeasuresOnRequest() {
+        String body = "{'value': 7, 'ok': true}";
+        assertThat(read(body, ReplyFormat.parse("", "", "/ok", "", false))).isEqualTo(Reply.aged(7, 0));
+        assertThat(read(body, ReplyFormat.parse("", "", "/ok", "", true))).isEqualTo(Reply.fresh(7));
+        assertThat(read("{'value': 7, 'ok': true, 'stale': true}", ReplyFormat.parse("", "", "/ok", "", true))
+                        .problem())
+                .endsWith("members stale");
     }
 
-    private static void assertEachGives(Reply expected, String members) {
-        members.lines()
-                .forEach(member -> assertThat(read("{\"value\": 7, " + member + "}"))
-                        .as(member)
-                        .isEqualTo(expected));
+    @Test
+    void anyButTheDeclaredStatusIsOutOfService() {
+        ReplyFormat status = ReplyFormat.parse("/value", "", "/status", "ok", true);
+        assertThat(read("{'value': 7, 'status': 'OK'}", status)).isEqualTo(Reply.fresh(7));
+        assertThat(read("{'value': 7, 'status': 'defekt'}", status)).isEqualTo(Reply.OUT_OF_SERVICE);
+
+        ReplyFormat code = ReplyFormat.parse("/value", "", "/errcode", "0", true);
+        assertThat(read("{'value': 7, 'errcode': 0.0}", code)).isEqualTo(Reply.fresh(7));
+        assertThat(read("{'value': 7, 'errcode': 40001}", code)).isEqualTo(Reply.OUT_OF_SERVICE);
+    }
+
+    @Test
+    void aDeclarationThatCannotWorkIsRefused() {
+        assertThatThrownBy(() -> ReplyFormat.parse("/value", "", "", "", false))
+                .hasMessageContaining("needs a time_path");
+        assertThatThrownBy(() -> ReplyFormat.parse("$.value", "", "", "", true)).hasMessageContaining("JSON Pointer");
+        assertThatThrownBy(() -> ReplyFormat.parse("", "", "", "ok", true))
+                .hasMessageContaining("needs an in_service_path");
     }
 
     @Test
     void anythingElseIsNoReply() {
-        for (String body : new String[] {"", "7 bikes", "1,5", "\"7\"", "{}", "1e999", "[7]"}) {
-            assertThat(read(body)).as(body).isEqualTo(Reply.NONE);
+        for (String body :
+                List.of("", "7 bikes", "7 8", "1,5", "'7'", "{}", "{'value': '7'}", "1e999", "[7]", "null")) {
+            assertThat(read(body).withProblem("")).as(body).isEqualTo(Reply.NONE);
         }
     }
 
     @Property(seed = "1")
     void noBytesMakeItThrow(@ForAll byte[] body) {
-        assertThat(Payloads.read(body, OptionalLong.empty(), SENT, SENT, new DeviceClock())
+        assertThat(Payloads.read(body, ReplyFormat.UNDECLARED, OptionalLong.empty(), SENT, SENT)
                         .value())
                 .isFinite();
     }
 
     private static Reply read(String body) {
-        return Payloads.read(
-                body.getBytes(StandardCharsets.UTF_8), OptionalLong.empty(), SENT, SENT + 200, new DeviceClock());
+        return read(body, ReplyFormat.UNDECLARED);
+    }
+
+    private static Reply read(String body, ReplyFormat format) {
+        return Payloads.read(bytes(body), format, OptionalLong.empty(), SENT, SENT + 200);
+    }
+
+    private static byte[] bytes(String body) {
+        return body.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
     }
 }

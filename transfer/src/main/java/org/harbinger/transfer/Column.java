@@ -22,7 +22,12 @@ public enum Column {
     /** Goes with a {@link #TIME} of day, or stands in for it. */
     DATE(""),
     VALUE("reading"),
-    URL("");
+    URL(""),
+    VALUE_PATH(""),
+    TIME_PATH(""),
+    IN_SERVICE_PATH(""),
+    IN_SERVICE_VALUE(""),
+    MEASURES_ON_REQUEST("");
 
     private final String key = name().toLowerCase(Locale.ROOT);
     private final String plain = key.replace("_", "");

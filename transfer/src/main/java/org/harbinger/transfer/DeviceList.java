@@ -5,28 +5,67 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.harbinger.api.Refusal;
 
-/** Reads each device's {@code id} and {@code url} as an import would, so that one file gives both the same ids. */
+/** Reads a gateway's devices as an import would, so that one file gives both the same ids. */
 public final class DeviceList {
     private static final List<String> SCHEMES = List.of("coap", "http", "https");
+    private static final List<Column> DECLARING = List.of(
+            Column.VALUE_PATH,
+            Column.TIME_PATH,
+            Column.IN_SERVICE_PATH,
+            Column.IN_SERVICE_VALUE,
+            Column.MEASURES_ON_REQUEST);
+
+    /** What is declared about a device's replies. A text is empty if it was not given. */
+    public record Declared(
+            String valuePath, String timePath, String inServicePath, String inServiceValue, boolean measuresOnRequest) {
+        public static final Declared NOTHING = new Declared("", "", "", "", false);
+    }
 
     private DeviceList() {}
 
-    /** Refuses the whole file, naming the line and the cause, if any row is wrong. */
-    public static Map<String, URI> read(Source source) throws IOException {
-        Map<String, URI> devices = new HashMap<>();
-        source.read(List.of(Column.ID, Column.URL), List.of(), row -> {
+    /**
+     * Refuses the whole file, naming the line and the cause, if any row is wrong.
+     *
+     * @param defaults stand in for the cells that are blank or absent
+     * @param device makes each row's device, or throws an {@link IllegalArgumentException} that says why it cannot
+     */
+    public static <T> Map<String, T> read(Source source, Declared defaults, BiFunction<URI, Declared, T> device)
+            throws IOException {
+        Map<String, T> devices = new HashMap<>();
+        source.read(List.of(Column.ID, Column.URL), DECLARING, row -> {
             try {
                 row.requireSound();
                 String id = row.text(Column.ID);
-                Refusal.require(devices.put(id, address(row.text(Column.URL))) == null, "id", id + " is repeated");
-            } catch (Refusal flaw) {
+                T made = device.apply(address(row.text(Column.URL)), declared(row, defaults));
+                Refusal.require(devices.put(id, made) == null, "id", id + " is repeated");
+            } catch (Refusal | IllegalArgumentException flaw) {
                 throw new BadFile(row.line(), String.valueOf(flaw.getMessage()));
             }
         });
         return devices;
+    }
+
+    private static Declared declared(Row row, Declared defaults) {
+        return new Declared(
+                textOr(row, Column.VALUE_PATH, defaults.valuePath()),
+                textOr(row, Column.TIME_PATH, defaults.timePath()),
+                textOr(row, Column.IN_SERVICE_PATH, defaults.inServicePath()),
+                textOr(row, Column.IN_SERVICE_VALUE, defaults.inServiceValue()),
+                switch (row.text(Column.MEASURES_ON_REQUEST).toLowerCase(Locale.ROOT)) {
+                    case "" -> defaults.measuresOnRequest();
+                    case "true", "yes", "1" -> true;
+                    case "false", "no", "0" -> false;
+                    default -> throw Refusal.invalid(Column.MEASURES_ON_REQUEST.key(), "must be true or false");
+                });
+    }
+
+    private static String textOr(Row row, Column column, String otherwise) {
+        return row.text(column).isEmpty() ? otherwise : row.text(column);
     }
 
     private static URI address(String text) {

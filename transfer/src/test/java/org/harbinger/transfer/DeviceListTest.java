@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.harbinger.transfer.DeviceList.Declared;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,14 +52,41 @@ class DeviceListTest {
         id,url~a,ftp://a              | line 2: url must be like
         id,address~a,coap://a         | no column looks like the url
         id,url                        | no rows
+        id,url,measures_on_request~a,coap://a,often | line 2: measures_on_request must be true or false
         """)
     void aBadFileNamesItsCause(String text, String cause) {
         assertThatThrownBy(() -> read(text.replace('~', '\n'), StandardCharsets.ISO_8859_1))
                 .hasMessageContaining(cause);
     }
 
+    @Test
+    void aRowDeclaresItsReplyAndTheOptionsFillItsBlanks() throws IOException {
+        String text = """
+                id,url,value_path,time_path,in_service_path,in_service_value,measures_on_request
+                a,coap://a,/data/0/level,/data/0/at,/status,ok,FALSE
+                b,coap://b,,,,,
+                """;
+        Declared options = new Declared("/v", "", "", "", true);
+
+        assertThat(DeviceList.read(source(text, StandardCharsets.UTF_8), options, (_, declared) -> declared))
+                .isEqualTo(
+                        Map.of("a", new Declared("/data/0/level", "/data/0/at", "/status", "ok", false), "b", options));
+    }
+
+    @Test
+    void aDeclarationThatTheGatewayRefusesIsNamedWithItsLine() {
+        assertThatThrownBy(() -> DeviceList.read(
+                        source("id,url\na,coap://a\n", StandardCharsets.UTF_8), Declared.NOTHING, (_, _) -> {
+                            throw new IllegalArgumentException("value_path needs a time_path");
+                        }))
+                .hasMessageContaining("line 2: value_path needs a time_path");
+    }
+
     private Map<String, URI> read(String text, Charset saved) throws IOException {
-        return DeviceList.read(
-                new Source(Files.writeString(file, text, saved), StandardCharsets.UTF_8, Source.Choices.NONE, ""));
+        return DeviceList.read(source(text, saved), Declared.NOTHING, (url, _) -> url);
+    }
+
+    private Source source(String text, Charset saved) throws IOException {
+        return new Source(Files.writeString(file, text, saved), StandardCharsets.UTF_8, Source.Choices.NONE, "");
     }
 }

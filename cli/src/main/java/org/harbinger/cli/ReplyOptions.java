@@ -1,0 +1,60 @@
+package org.harbinger.cli;
+
+import java.io.IOException;
+import java.util.Map;
+import org.harbinger.gateway.Device;
+import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.transfer.DeviceList;
+import org.harbinger.transfer.Source;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** How to read devices' replies. Each option stands in for a column of the device list, where that is blank or absent. */
+final class ReplyOptions {
+    @Option(
+            names = "--value-path",
+            paramLabel = "POINTER",
+            showDefaultValue = Visibility.NEVER,
+            description = "Where a JSON reply has its value, as in /data/level.")
+    String valuePath = "";
+
+    @Option(
+            names = "--time-path",
+            paramLabel = "POINTER",
+            showDefaultValue = Visibility.NEVER,
+            description = "Where it has the time of the measurement.")
+    String timePath = "";
+
+    @Option(
+            names = "--in-service-path",
+            paramLabel = "POINTER",
+            showDefaultValue = Visibility.NEVER,
+            description = "Where it says whether the device is in service.")
+    String inServicePath = "";
+
+    @Option(
+            names = "--in-service-value",
+            paramLabel = "TEXT",
+            showDefaultValue = Visibility.NEVER,
+            description = "What it says there while it is, if not true or 1.")
+    String inServiceValue = "";
+
+    @Option(
+            names = "--measures-on-request",
+            description = "The devices take a new reading for each request, so their replies can verify a match.")
+    boolean measuresOnRequest;
+
+    Map<String, Device> read(Source list) throws IOException {
+        return DeviceList.read(
+                list,
+                new DeviceList.Declared(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest),
+                (url, row) -> new Device(
+                        url,
+                        ReplyFormat.parse(
+                                row.valuePath(),
+                                row.timePath(),
+                                row.inServicePath(),
+                                row.inServiceValue(),
+                                row.measuresOnRequest())));
+    }
+}
