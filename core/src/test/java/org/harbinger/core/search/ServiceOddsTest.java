@@ -11,6 +11,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +66,7 @@ class ServiceOddsTest implements ShardSearch.Odds {
 
     @Test
     void aWordThatItIsOutOfServiceHasItsOwnAge() {
-        ServiceOdds.noteOutOfService(table, slot, READ_MILLIS + 50_000);
+        table.setAnsweredOut(slot, TimeInterval.at(READ_MILLIS + 50_000));
 
         assertThat(search.probability(slot, Range.atLeast(0), READ_MILLIS + 60_000))
                 .isZero();

@@ -10,6 +10,7 @@ final class Footprint {
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;
+    private static final long INTERVAL_BYTES = 96;
     private static final long MOVER_BYTES = 250 + Names.MAX_ID_BYTES;
     private static final long WAITING_BYTES = 150 + Names.MAX_ID_BYTES;
     private static final long GATEWAY_BYTES = 400;
@@ -21,6 +22,7 @@ final class Footprint {
         return table.slots() * (SLOT_BYTES + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
+                + table.outOfServiceTimes() * INTERVAL_BYTES
                 + state.fences.heapBytes()
                 + state.stays.heapBytes()
                 + state.partings.heapBytes()

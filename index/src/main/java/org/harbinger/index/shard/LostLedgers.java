@@ -5,6 +5,7 @@ import org.harbinger.api.Liabilities;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Distrust;
@@ -127,6 +128,7 @@ public final class LostLedgers {
         state.openCharges.remove(table.id(slot));
         table.setFlag(slot, SensorTable.CHARGED, false);
         table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
+        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         if (keepsReadings && table.seq(slot) != 0) {
             table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
         } else {

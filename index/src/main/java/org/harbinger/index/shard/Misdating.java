@@ -2,7 +2,6 @@ package org.harbinger.index.shard;
 
 import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
-import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -24,7 +23,7 @@ public final class Misdating {
     public static long latestMillis(ShardState state) {
         long latestMillis = Long.MIN_VALUE;
         for (int slot = 0; slot < state.table.slots(); slot++) {
-            long saidMillis = ServiceOdds.outOfServiceMillis(state.table, slot);
+            long saidMillis = state.table.outOfServiceTime(slot).earliestMillis();
             long readMillis = state.contents.forecaster().lastReadMillis(slot);
             if (Math.max(saidMillis, readMillis) > latestMillis && state.owns(slot)) {
                 latestMillis = Math.max(latestMillis, saidMillis);

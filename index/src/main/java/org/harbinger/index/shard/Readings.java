@@ -1,139 +1,105 @@
 package org.harbinger.index.shard;
 
+import static org.harbinger.index.shard.Observations.SLOWEST_RADIO_MILLIS;
+
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.forecast.LearningRules;
-import org.harbinger.core.search.EvidenceAge;
-import org.harbinger.core.search.ServiceOdds;
+import org.harbinger.core.plan.Planner;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes what a sensor said into the table, the forecasts and the planner.
+ * Takes what a gateway brought from a sensor, as an {@link Observation}, into the table, the forecasts and the planner.
  *
  * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
  * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already, or is older
  * than what is, teaches nothing either, but shows that its sensor answers.
  */
 public final class Readings {
+    /**
+     * Goes into each {@link Close} that holds an answer. An entry with lower rules is applied as its release did, by {@link
+     * ReleasedReadings}, since some replicas hold it in their snapshots.
+     */
+    public static final int RULES = 6;
+
     private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
-    /** No probe times a report's journey, so its age counts the slowest that gateway.proto allows. */
-    private static final long SLOWEST_RADIO_MILLIS = 10_000;
 
     /** A gateway gives a greater age to an "out of service" that it cannot date, and which may be of this moment. */
-    private static final long OLDEST_DATED_WORD_MILLIS = 365 * 86_400_000L;
-
-    /** Such a word is stored as this much older than its arrival. So no search goes by it, yet its arrival is known. */
-    private static final long UNDATED_WORD_MILLIS = 3_653 * 86_400_000L;
-
-    /** A history may be uploaded while a probe is out. One that ends later than this after the probe began is misdated. */
-    private static final long LATEST_HISTORY_MILLIS = 60_000;
-
-    /**
-     * Goes into each {@link Close} that holds an answer. One without it is from an earlier release, and is applied as that did,
-     * since some replicas hold it in their snapshots.
-     */
-    public static final int RULES = 5;
-
-    /** From these rules on, any sample replaces a reading that has lost its date. */
-    private static final int UNDATING_RULES = 2;
-
-    /** From these on, a sample that is older than an uploaded history does not replace that. */
-    private static final int HISTORY_RULES = 3;
-
-    /** From these on, forecasts learn by {@link LearningRules#CURRENT}. */
-    private static final int MOVE_KEEPING_RULES = 3;
-
-    /** From these on, a reading and a word that the sensor is out of service count in the order of their dates. */
-    private static final int SERVICE_ORDER_RULES = 4;
-
-    /** From these on, a sensor is unchecked if a sample may be earlier or later than such a word. */
-    private static final int UNKNOWN_ORDER_RULES = 5;
+    private static final long OLDEST_DATED_MILLIS = 365 * 86_400_000L;
 
     private Readings() {}
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
-        Contents contents = state.contents;
+        if (close.getRules() <= ReleasedReadings.LAST_RULES) {
+            ReleasedReadings.learnAnswer(state, slot, close, charge);
+            return;
+        }
+        Planner planner = state.contents.planner();
         SensorTable table = state.table;
-        boolean fresh = close.getEnding() == Ending.ENDING_READING;
         long askedMillis = charge.getChargedAtMs();
-        long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
-        double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
         state.stays.correct(slot, askedMillis);
-        boolean news = fresh
-                || ((takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis))
-                        && !state.stays.rulesOut(slot, takenMillis)
-                        && takenMillis > historyMillis(state, slot, close, askedMillis));
-        if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
-            state.forgetReadings(slot);
-            table.setMisses(slot, 0);
-            return;
-        }
-        boolean overtaken = Double.isNaN(value)
-                ? isOutOfServiceBeforeReading(state, slot, close, askedMillis)
-                : !fresh
-                        && (mayBeBeforeOutOfService(state, slot, close, takenMillis, askedMillis)
-                                || followsWordClosely(table, slot, close, takenMillis, askedMillis));
-        if (overtaken) {
-            if (!Double.isNaN(value)) {
-                doubtWordUnlessLater(table, slot, close, takenMillis + SLOWEST_RADIO_MILLIS, askedMillis);
-            }
-            contents.planner().onRepeat(slot, askedMillis);
-            return;
-        }
-        if (Double.isNaN(value) || (!news && isReleased(close))) {
-            contents.planner().onOutcome(slot, Double.NaN, askedMillis);
-            miss(state, slot, close, takenMillis, askedMillis);
-            return;
-        }
-        if (!news) {
-            contents.planner().onRepeat(slot, askedMillis);
+        Observation seen = ifUsable(state, slot, close, answerIn(close, askedMillis));
+        if (seen != null && isOvertaken(state, slot, seen)) {
+            planner.onRepeat(slot, askedMillis);
+        } else if (seen == null || seen.isOutOfService()) {
+            planner.onOutcome(slot, Double.NaN, askedMillis);
+            miss(table, slot, seen);
+        } else if (Observations.isNews(state, slot, seen)) {
+            learn(state, slot, seen, charge.getGateway());
+            boolean verifies = seen.source() == Source.MEASURED_ON_REQUEST && !table.has(slot, SensorTable.MARKED_OUT);
+            Observations.storeReading(
+                    table, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
+        } else {
+            planner.onRepeat(slot, askedMillis);
             table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
             table.setMisses(slot, 0);
-            return;
         }
-        contents.planner().onOutcome(slot, value, takenMillis);
-        HeldArm arm = state.arms.get(slot);
-        if (arm != null && arm.wasWatched()) {
-            state.armLosses.note(
-                    charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
-            contents.forecaster().observe(slot, value, takenMillis);
-        } else {
-            contents.forecaster().learn(slot, value, takenMillis, learningRules(close));
-        }
-        boolean verifies = fresh && !table.has(slot, SensorTable.MARKED_OUT);
-        keep(table, slot, value, close.getSeq(), takenMillis, verifies ? charge.getTickMs() : 0);
     }
 
-    /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
+    private static void learn(ShardState state, int slot, Observation seen, String gateway) {
+        double value = seen.value();
+        long takenMillis = seen.dateMillis();
+        state.contents.planner().onOutcome(slot, value, takenMillis);
+        HeldArm arm = state.arms.get(slot);
+        if (arm != null && arm.wasWatched()) {
+            state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
+            state.contents.forecaster().observe(slot, value, takenMillis);
+        } else {
+            state.contents.forecaster().learn(slot, value, takenMillis);
+        }
+    }
+
+    /**
+     * Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. Its number has shown
+     * that it follows the last reading, whatever their dates say.
+     */
     static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
-        SensorTable table = state.table;
-        long earliestMillis =
-                madeMillis(report, heardMillis) - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
-        double value = isDated(report) ? valueOf(state, slot, report) : Double.NaN;
-        if (Double.isNaN(value)) {
-            if (!isOutOfServiceBeforeReading(state, slot, report, heardMillis)) {
-                miss(state, slot, report, earliestMillis, heardMillis);
-            }
+        if (report.getRules() <= ReleasedReadings.LAST_RULES) {
+            return ReleasedReadings.learnReport(state, slot, report, heardMillis);
+        }
+        Observation seen = ifUsable(state, slot, report, reportIn(report, heardMillis));
+        if (seen != null && isOvertaken(state, slot, seen)) {
+            return false;
+        }
+        if (seen == null || seen.isOutOfService()) {
+            miss(state.table, slot, seen);
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
-        if (mayBeBeforeOutOfService(state, slot, report, earliestMillis, heardMillis)) {
-            doubtWordUnlessLater(table, slot, report, madeMillis, heardMillis);
-            return false;
+        state.contents.planner().onReport(slot, seen.value(), madeMillis);
+        state.armedOdds.test(slot, seen.value(), madeMillis, true);
+        long takenMillis = Math.max(seen.dateMillis(), Observations.readingMillis(state, slot, seen) + 1);
+        if (madeMillis > Observations.historyMillis(state, slot, seen)) {
+            state.contents.forecaster().observe(slot, seen.value(), takenMillis);
         }
-        state.contents.planner().onReport(slot, value, madeMillis);
-        state.armedOdds.test(slot, value, madeMillis, true);
-        long afterMillis = isMisdated(state, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
-        long takenMillis = Math.max(earliestMillis, afterMillis + 1);
-        if (madeMillis > historyMillis(state, slot, report, heardMillis)) {
-            state.contents.forecaster().observe(slot, value, takenMillis);
-        }
-        keep(table, slot, value, report.getSeq(), takenMillis, 0);
+        Observations.storeReading(state.table, slot, seen.value(), report.getSeq(), takenMillis, 0);
         return true;
     }
 
@@ -142,147 +108,68 @@ public final class Readings {
         return heardMillis - report.getAgeMs();
     }
 
-    /** When a history that was uploaded since the sensor's last reading ends, or {@link Long#MIN_VALUE}. */
-    private static long historyMillis(ShardState state, int slot, Close close, long nowMillis) {
-        long endMillis = state.contents.forecaster().lastReadMillis(slot);
-        boolean counts = close.getRules() >= HISTORY_RULES
-                && endMillis > state.table.takenAtMillis(slot)
-                && endMillis <= nowMillis + LATEST_HISTORY_MILLIS
-                && !state.table.has(slot, SensorTable.OUTDATED);
-        return counts ? endMillis : Long.MIN_VALUE;
+    /** Whether a value gives way to a later "out of service", or the other way round. */
+    private static boolean isOvertaken(ShardState state, int slot, Observation seen) {
+        return seen.isOutOfService()
+                ? Observations.isBeforeReading(state, slot, seen)
+                : Observations.yieldsToOutOfService(state, slot, seen);
     }
 
-    /** Whether it is a stored word from before the last reading. Its date may be early by a radio's journey. */
-    private static boolean isOutOfServiceBeforeReading(ShardState state, int slot, Close close, long nowMillis) {
-        return close.getRules() >= SERVICE_ORDER_RULES
-                && close.getEnding() == Ending.ENDING_OUT_OF_SERVICE
-                && state.table.seq(slot) != 0
-                && !state.table.has(slot, SensorTable.ANSWERED_OUT)
-                && !isMisdated(state, slot, close, nowMillis)
-                && isDatedWord(close)
-                && close.getAgeMs() > nowMillis - state.table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS;
-    }
-
-    /**
-     * A repeat of the last reading may seem to follow that by a radio's journey. A word that has lost its date, as in a
-     * restore, may be of any time until now.
-     */
-    private static boolean mayBeBeforeOutOfService(
-            ShardState state, int slot, Close close, long takenMillis, long nowMillis) {
-        SensorTable table = state.table;
-        boolean repeats = takenMillis <= table.takenAtMillis(slot) + SLOWEST_RADIO_MILLIS
-                && !isMisdated(state, slot, close, nowMillis);
-        boolean dateLost = close.getRules() >= UNKNOWN_ORDER_RULES
-                && ServiceOdds.outOfServiceMillis(table, slot) == Long.MIN_VALUE;
-        return close.getRules() >= SERVICE_ORDER_RULES
-                && table.has(slot, SensorTable.ANSWERED_OUT)
-                && (repeats || dateLost || takenMillis < outOfServiceMillis(table, slot, close, nowMillis));
-    }
-
-    /** The word's date may be early by a radio's journey too. */
-    private static boolean followsWordClosely(
-            SensorTable table, int slot, Close close, long takenMillis, long nowMillis) {
-        return close.getRules() >= UNKNOWN_ORDER_RULES
-                && table.has(slot, SensorTable.ANSWERED_OUT)
-                && takenMillis - SLOWEST_RADIO_MILLIS < outOfServiceMillis(table, slot, close, nowMillis);
-    }
-
-    /**
-     * A sample that was passed over may yet be later than the word. That then counts as one of unknown age, which rejects
-     * nothing, and which a sample from after it undoes.
-     */
-    private static void doubtWordUnlessLater(
-            SensorTable table, int slot, Close close, long latestSampleMillis, long nowMillis) {
-        long saidMillis = outOfServiceMillis(table, slot, close, nowMillis);
-        if (close.getRules() >= UNKNOWN_ORDER_RULES && saidMillis < latestSampleMillis) {
-            ServiceOdds.noteOutOfService(table, slot, undated(saidMillis == Long.MIN_VALUE ? nowMillis : saidMillis));
+    /** A contact has brought no value. It may have brought an "out of service". */
+    private static void miss(SensorTable table, int slot, @Nullable Observation outOfService) {
+        table.setMisses(slot, table.misses(slot) + 1);
+        if (outOfService != null) {
+            Observations.storeOutOfService(table, slot, outOfService);
         }
     }
 
-    private static long undated(long arrivedMillis) {
-        return Math.max(1, arrivedMillis - UNDATED_WORD_MILLIS);
-    }
-
-    /** How late the sensor may have said that it is out of service, or {@link Long#MIN_VALUE} if no such date counts for this entry. */
-    private static long outOfServiceMillis(SensorTable table, int slot, Close close, long nowMillis) {
-        long saidMillis = ServiceOdds.outOfServiceMillis(table, slot);
-        long latestMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
-        if (close.getRules() < SERVICE_ORDER_RULES || saidMillis == Long.MIN_VALUE || saidMillis > latestMillis) {
-            return Long.MIN_VALUE;
+    /** A stored sample's age counts back from before its probe. So its date may be early, as may the one that it is compared with. */
+    private static Observation answerIn(Close close, long askedMillis) {
+        if (close.getEnding() == Ending.ENDING_READING) {
+            return observation(
+                    Source.MEASURED_ON_REQUEST, close, TimeInterval.at(askedMillis), askedMillis, askedMillis);
         }
-        long arrivedMillis = saidMillis + UNDATED_WORD_MILLIS;
-        return arrivedMillis <= latestMillis ? arrivedMillis : saidMillis;
+        long dateMillis = askedMillis - close.getAgeMs();
+        TimeInterval when = new TimeInterval(dateMillis - SLOWEST_RADIO_MILLIS, dateMillis + SLOWEST_RADIO_MILLIS);
+        return observation(Source.STORED, close, when, dateMillis, askedMillis);
     }
 
-    private static boolean isDatedWord(Close close) {
-        return 0 <= close.getAgeMs() && close.getAgeMs() < OLDEST_DATED_WORD_MILLIS;
+    /** No probe times a report's journey, so its date allows for the slowest radio. */
+    private static Observation reportIn(Close report, long heardMillis) {
+        long madeMillis = madeMillis(report, heardMillis);
+        long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
+        // In doubt a sensor is taken out of service, since that never makes it a match.
+        long latestMillis = madeMillis + (isOutOfService(report) ? SLOWEST_RADIO_MILLIS : 0);
+        return observation(
+                Source.REPORTED, report, new TimeInterval(dateMillis, latestMillis), dateMillis, heardMillis);
     }
 
-    private static LearningRules learningRules(Close close) {
-        if (isReleased(close)) {
-            return LearningRules.RELEASED;
+    private static Observation observation(
+            Source source, Close close, TimeInterval when, long dateMillis, long heardMillis) {
+        if (!isOutOfService(close)) {
+            return new Observation(source, Precision.asWritten(close.getValue()), when, dateMillis, heardMillis);
         }
-        return close.getRules() < MOVE_KEEPING_RULES ? LearningRules.FORGETFUL : LearningRules.CURRENT;
+        // An age too great for a long has turned negative.
+        return 0 <= close.getAgeMs() && close.getAgeMs() < OLDEST_DATED_MILLIS
+                ? new Observation(source, Double.NaN, when, dateMillis, heardMillis)
+                : new Observation(
+                        source, Double.NaN, TimeInterval.noLaterThan(heardMillis), Long.MIN_VALUE, heardMillis);
     }
 
-    private static boolean isReleased(Close close) {
-        return close.getRules() == 0;
-    }
-
-    /**
-     * 47b4fe5 took any value in the kind's range, so apps have seen its number, and its snapshot opens with no reading. Every
-     * later release logs news of its gateways, which is how their entries are told apart.
-     */
-    private static boolean wasTakenByFirstRelease(ShardState state, Close close) {
-        return isReleased(close)
-                && state.gateways.isEmpty()
-                && (close.getEnding() == Ending.ENDING_READING || isDated(close))
-                && state.contents.kind().accepts(close.getValue());
-    }
-
-    /** Whether the sensor's last reading was dated by a clock that has since been set back. */
-    private static boolean isMisdated(ShardState state, int slot, Close close, long nowMillis) {
-        return (!isReleased(close) && state.table.takenAtMillis(slot) > nowMillis + EvidenceAge.SKEW_MILLIS)
-                || (close.getRules() >= UNDATING_RULES && Misdating.isUndated(state, slot));
-    }
-
-    private static boolean isDated(Close close) {
-        return close.getEnding() == Ending.ENDING_STALE_READING
-                && close.hasAgeMs()
-                && 0 <= close.getAgeMs()
-                && close.getAgeMs() <= OLDEST_USEFUL_MILLIS;
-    }
-
-    /** NaN unless the sensor could have measured it. */
-    private static double valueOf(ShardState state, int slot, Close close) {
+    /** Null if the contact brought nothing, a sample of unknown or great age, or a value that the sensor cannot have measured. */
+    private static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
         Kind kind = state.contents.kind();
-        double value = Precision.asWritten(close.getValue());
-        boolean real = kind.accepts(value, state.table.capacity(slot))
+        boolean dated = seen.source() == Source.MEASURED_ON_REQUEST
+                || (close.getEnding() == Ending.ENDING_STALE_READING
+                        && close.hasAgeMs()
+                        && 0 <= close.getAgeMs()
+                        && close.getAgeMs() <= OLDEST_USEFUL_MILLIS);
+        boolean possible = kind.accepts(seen.value(), state.table.capacity(slot))
                 && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
-        return real ? value : Double.NaN;
+        return isOutOfService(close) || (dated && possible) ? seen : null;
     }
 
-    private static void keep(
-            SensorTable table, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
-        // A search that sees the reading must not see the word that it replaces.
-        table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
-        table.setFlag(slot, SensorTable.OUTDATED, false);
-        table.setReading(slot, value, seq, takenMillis, sentTickMillis);
-        table.setMisses(slot, 0);
-    }
-
-    private static void miss(ShardState state, int slot, Close close, long saidMillis, long nowMillis) {
-        state.table.setMisses(slot, state.table.misses(slot) + 1);
-        if (close.getEnding() == Ending.ENDING_OUT_OF_SERVICE) {
-            // 0 would say that it has no date. An age too great for a long has turned negative.
-            long dateMillis = close.getAgeMs() < 0 ? 1 : Math.max(1, saidMillis);
-            boolean undated = close.getRules() >= SERVICE_ORDER_RULES && !isDatedWord(close);
-            if ((undated ? nowMillis : dateMillis) < outOfServiceMillis(state.table, slot, close, nowMillis)) {
-                dateMillis = ServiceOdds.outOfServiceMillis(state.table, slot);
-            } else if (undated) {
-                dateMillis = undated(nowMillis);
-            }
-            ServiceOdds.noteOutOfService(state.table, slot, isReleased(close) ? 0 : dateMillis);
-        }
+    private static boolean isOutOfService(Close close) {
+        return close.getEnding() == Ending.ENDING_OUT_OF_SERVICE;
     }
 }

@@ -6,8 +6,8 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -143,7 +143,7 @@ final class Registrar {
         if (table.has(slot, SensorTable.FROZEN)) {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
-        long saidMillis = ServiceOdds.outOfServiceMillis(table, slot);
+        TimeInterval outOfService = table.outOfServiceTime(slot);
         // A place and attributes decide a search's scope, so listings under way must still find the old ones.
         if (table.lat(slot) == row.getLat()
                 && table.lon(slot) == row.getLon()
@@ -168,15 +168,15 @@ final class Registrar {
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
         }
-        keepDateOfWord(table.slotOf(row.getId()), saidMillis, command.getAtMs());
+        keepOutOfServiceTime(table.slotOf(row.getId()), outOfService, command.getAtMs());
         spendIfShared(row);
         return OK;
     }
 
-    /** A mark or a lower capacity clears the column that also dates an "out of service". Older entries left it so. */
-    private void keepDateOfWord(int slot, long saidMillis, long atMillis) {
-        if (atMillis != 0 && saidMillis != Long.MIN_VALUE && table.has(slot, SensorTable.ANSWERED_OUT)) {
-            ServiceOdds.noteOutOfService(table, slot, saidMillis);
+    /** A mark or a lower capacity forgets when the sensor said that it is out of service. Only older entries leave it so. */
+    private void keepOutOfServiceTime(int slot, TimeInterval when, long atMillis) {
+        if (atMillis != 0 && table.has(slot, SensorTable.ANSWERED_OUT)) {
+            table.setOutOfServiceTime(slot, when);
         }
     }
 
@@ -296,7 +296,10 @@ final class Registrar {
                     leaver.hasDestination() ? leaver.getDestination() : null);
             // What a recovery sends away is stale, and must not crowd out what it may yet need.
             if (leaver.getMoves() && !state.time.getRecovering()) {
-                state.partings.keep(state.rows().registration(slot, true).build());
+                // A recovery trusts no time of an "out of service", and the partings in older snapshots have none.
+                Registration.Builder parting = state.rows().registration(slot, true);
+                parting.getCarriedBuilder().clearOutOfServiceAt();
+                state.partings.keep(parting.build());
             }
             state.retire(slot, change);
             state.openCharges.remove(id);

@@ -9,7 +9,9 @@ import java.util.function.IntFunction;
 import org.harbinger.core.arm.Arms;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
@@ -68,6 +70,10 @@ record SensorRows(
         } else {
             carried.setMovedAtMs(table.takenAtMillis(slot));
         }
+        TimeInterval outOfService = table.outOfServiceTime(slot);
+        if (!outOfService.isUnknown()) {
+            carried.setOutOfServiceAt(stored(outOfService));
+        }
         if (stays.has(slot)) {
             carried.setStay(stays.get(slot));
         }
@@ -100,6 +106,15 @@ record SensorRows(
                 return kept.length;
             }
         };
+    }
+
+    static TimeInterval interval(Interval stored) {
+        return new TimeInterval(stored.hasEarliestMs() ? stored.getEarliestMs() : Long.MIN_VALUE, stored.getLatestMs());
+    }
+
+    static Interval.Builder stored(TimeInterval interval) {
+        Interval.Builder stored = Interval.newBuilder().setLatestMs(interval.latestMillis());
+        return interval.isDated() ? stored.setEarliestMs(interval.earliestMillis()) : stored;
     }
 
     private int firstFrom(long cell, int[] slots) {

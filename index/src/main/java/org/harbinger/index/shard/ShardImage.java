@@ -142,7 +142,8 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
         ShardState state = new ShardState(header, random, nowNanos);
         fences.forEach(fence -> state.fences.put(fence.getId(), fence));
         for (StoredSensor row : rows) {
-            int slot = state.install(row.getRegistration(), row.getPlacedChange(), row.getSentTickMs());
+            int slot = state.install(
+                    ReleasedReadings.registrationOf(row), row.getPlacedChange(), Math.max(0, row.getSentTickMs()));
             if (row.getRemovedChange() != 0) {
                 state.retire(slot, row.getRemovedChange());
             } else {

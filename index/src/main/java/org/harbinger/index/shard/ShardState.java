@@ -21,6 +21,7 @@ import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.KindSpec;
@@ -202,8 +203,10 @@ public final class ShardState {
                 LastReading reading = carried.getReading();
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), sentTickMillis);
             } else {
-                // The date of an "out of service" from a sensor that has no reading.
-                table.setReading(slot, Double.NaN, 0, carried.getMovedAtMs(), sentTickMillis);
+                table.setReading(slot, Double.NaN, 0, carried.getMovedAtMs(), 0);
+            }
+            if (carried.hasOutOfServiceAt()) {
+                table.setOutOfServiceTime(slot, SensorRows.interval(carried.getOutOfServiceAt()));
             }
         }
         stays.set(slot, carried.getStay());
@@ -242,6 +245,7 @@ public final class ShardState {
     /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */
     void forgetReadings(int slot) {
         table.setReading(slot, Double.NaN, 0, 0, 0);
+        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         arms.set(slot, null);
         keepOnlyHabits(slot);
     }
@@ -271,9 +275,10 @@ public final class ShardState {
         owe(slot, Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot))), afterChange);
     }
 
-    /** Keeps a sensor's last reading from verifying anything. */
+    /** Keeps a sensor's last reading from verifying anything, and forgets when it said that it is out of service. */
     void unvouch(int slot) {
         table.setReading(slot, table.value(slot), table.seq(slot), table.takenAtMillis(slot), 0);
+        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
     }
 
     /** Leaves a departure record in the slot. */

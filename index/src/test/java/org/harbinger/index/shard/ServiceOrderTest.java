@@ -2,9 +2,12 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.harbinger.core.search.EvidenceAge;
-import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
@@ -98,7 +101,7 @@ class ServiceOrderTest {
 
         answer(Ending.ENDING_OUT_OF_SERVICE, 86_400_000);
 
-        assertThat(ServiceOdds.outOfServiceMillis(state.table, 0)).isEqualTo(saidMillis);
+        assertThat(state.table.outOfServiceTime(0)).isEqualTo(TimeInterval.at(saidMillis));
     }
 
     @Test
@@ -146,7 +149,7 @@ class ServiceOrderTest {
 
         place(row(2).setOutOfService(true), 0);
 
-        assertThat(ServiceOdds.outOfServiceMillis(state.table, 0)).isEqualTo(Long.MIN_VALUE);
+        assertThat(state.table.outOfServiceTime(0)).isEqualTo(TimeInterval.UNKNOWN);
     }
 
     @ParameterizedTest
@@ -184,6 +187,7 @@ class ServiceOrderTest {
                 .getCarried();
         state = ShardStateTest.opened();
         place(row(2).setCarried(carried), nowMillis);
+        assertThat(state.table.outOfServiceTime(slot())).isEqualTo(TimeInterval.at(nowMillis));
 
         answer(Ending.ENDING_STALE_READING, 300_000);
 
@@ -260,6 +264,41 @@ class ServiceOrderTest {
         answer(Ending.ENDING_STALE_READING, 300_000);
 
         assertThat(isOut()).isFalse();
+    }
+
+    /** The last release kept one number where there is now an interval, and has to order everything alike. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void theRulesOfTheLastReleaseGiveTheSameOrder(long seed) {
+        List<List<Object>> released = randomStory(seed, ReleasedReadings.LAST_RULES);
+        List<List<Object>> current = randomStory(seed, Readings.RULES);
+
+        for (int step = 0; step < released.size(); step++) {
+            assertThat(current.get(step)).as("after step %s", step).isEqualTo(released.get(step));
+        }
+    }
+
+    private List<List<Object>> randomStory(long seed, int storyRules) {
+        SplittableRandom random = new SplittableRandom(seed);
+        state = ShardStateTest.opened();
+        nowMillis = 1_800_000_000_000L;
+        seq = 0;
+        rules = storyRules;
+        register();
+        List<List<Object>> states = new ArrayList<>();
+        for (int step = 0; step < 3_000; step++) {
+            if (random.nextInt(30) == 0) {
+                state.unvouch(0);
+            }
+            nowMillis -= random.nextInt(29_000);
+            Ending ending = Ending.forNumber(new int[] {1, 2, 2, 2, 3, 5, 5}[random.nextInt(7)]);
+            long ageMillis = random.nextInt(12) == 0 ? -1 : random.nextInt(random.nextBoolean() ? 20_000 : 200_000);
+            say(ending != Ending.ENDING_READING && random.nextBoolean(), ending, ageMillis);
+            SensorTable table = state.table;
+            states.add(
+                    List.of(isOut(), table.outOfServiceTime(0), table.seq(0), table.takenAtMillis(0), table.misses(0)));
+        }
+        return states;
     }
 
     private static Registration.Builder row(long version) {

@@ -1,0 +1,26 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.table.TimeInterval;
+
+/**
+ * One thing that a sensor has said, however it reached the shard: a value, or that it is out of service.
+ *
+ * @param value one that the sensor can have measured, or NaN if it is out of service
+ * @param when where it may lie among the dates of other observations. A radio's unknown delay widens this.
+ * @param dateMillis the date that it is stored with, which never makes it too young; {@link Long#MIN_VALUE} if its age is unknown
+ * @param heardMillis when a server asked for it, or else first heard of it
+ */
+record Observation(Source source, double value, TimeInterval when, long dateMillis, long heardMillis) {
+    enum Source {
+        /** The sensor measured it because a probe asked. No other observation can verify. */
+        MEASURED_ON_REQUEST,
+        /** The sensor answered a probe with what it had stored. */
+        STORED,
+        /** An armed sensor sent it, because it had changed. */
+        REPORTED
+    }
+
+    boolean isOutOfService() {
+        return Double.isNaN(value);
+    }
+}

@@ -1,0 +1,28 @@
+# Pushed readings
+
+## The problem
+
+Most real sensors send their readings by themselves. Harbinger could take none, so no fleet that was tried could connect, and every
+reading had to be paid for. A rough trial had shown that uplinks each quarter of an hour would cut our reads by 44%.
+
+## First, an observation of its own
+
+A push is a fourth way for a sensor to speak, after a fresh answer, a stored sample and a report. The code for those three had grown by
+patches. "Out of service" had no column: its time was kept, negated, where a reading's tick goes, and an unknown age was written as ten
+years before the arrival. Five numbered sets of rules were interleaved in one class. A fourth source could not be added to that safely.
+
+Now each source is turned into an `Observation`, which has a value or "out of service", a date and a `TimeInterval`. `Observations`
+orders any of them against what is known. The table has a column for the interval of the last "out of service", and that column follows a
+sensor to another shard, where it used to be lost.
+
+**Old logs.** Two ways were weighed.
+
+- One implementation, with a test of the rules' number at each difference. That is what there was, and the reason that it was hard to read.
+  The ten-year number is also decoded against the clock of each entry, which an interval cannot copy exactly once a clock has been set back.
+- A frozen copy for the released rules, `ReleasedReadings`, which converts between its one number and the interval without loss. This was
+  chosen. It costs 290 lines that nobody needs to read or may change.
+
+`ServiceOrderTest` plays 9,000 random answers and reports under the last release's rules and the new ones, and compares the sensor after each.
+
+**The column is a map,** since few sensors are out of service at once. Two dense columns would cost 16 bytes for every sensor of a shard
+as soon as one was.
