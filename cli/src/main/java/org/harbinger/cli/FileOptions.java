@@ -35,7 +35,7 @@ final class FileOptions {
             paramLabel = "FIELD=NAME",
             showDefaultValue = Visibility.NEVER,
             description =
-                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, point, name, capacity, reads_per_hour, paused, out_of_service, reports, time, date, value, url.")
+                    "Where to find a field, as in lat=Y. The fields: id, kind, gateway, lat, lon, lat_hemisphere, lon_hemisphere, point, name, capacity, reads_per_hour, paused, out_of_service, reports, time, date, value, url.")
     Map<Column, String> columns = new EnumMap<>(Column.class);
 
     @Option(
@@ -62,7 +62,37 @@ final class FileOptions {
     @Option(names = "--allow-partial", description = "Take a file that says that it is one page of several.")
     boolean allowPartial;
 
+    @Option(
+            names = "--expect-rows",
+            paramLabel = "N",
+            description = "Refuse the file unless it has this many rows, whatever it says about its pages.")
+    @Nullable
+    Long expectedRows;
+
+    @Option(
+            names = "--comment",
+            paramLabel = "PREFIX",
+            showDefaultValue = Visibility.NEVER,
+            description = "Skip the CSV lines that start with this, and no others. Repeat it for more, or give none.")
+    List<String> comments = new ArrayList<>();
+
+    @Option(
+            names = "--skip-lines",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "The first N lines of a CSV file are titles.")
+    int titleLines;
+
+    // Loads files whose writer leaves out blank cells at the end of a row. Off, since a row that lost a cell in the
+    // middle would put a sensor in the wrong place. Turn it on once the reported rows prove to be right. See
+    // journal/declared-imports.md.
+    @Option(
+            names = "--allow-ragged-rows",
+            description = "Take CSV rows that seem not to line up with the header. Missing last cells are blank.")
+    boolean allowRaggedRows;
+
     Source source(Path file) {
+        Refusal.require(!comments.contains(""), "--comment", "must be a prefix such as //, or none");
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);
         }
@@ -72,6 +102,7 @@ final class FileOptions {
             Refusal.require(parts.length == 2, "--where", "must be like parameter=pm25");
             values.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
         }
-        return new Source(file, encoding, new Source.Choices(columns, values, ignored, allowPartial), idPrefix);
+        Source.Dialect dialect = new Source.Dialect(comments, titleLines, allowRaggedRows);
+        return new Source(file, encoding, new Source.Choices(columns, values, ignored, allowPartial, expectedRows, dialect), idPrefix);
     }
 }

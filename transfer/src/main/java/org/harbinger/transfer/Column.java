@@ -10,6 +10,8 @@ public enum Column {
     GATEWAY("gatewayid"),
     LAT("latitude"),
     LON("longitude lng long"),
+    LAT_HEMISPHERE(""),
+    LON_HEMISPHERE(""),
     /** Stands in for {@link #LAT} and {@link #LON}. */
     POINT("geom geometry thegeom wkt shape location position geopoint"),
     NAME("sensorname stationname placename sitename devicename"),
