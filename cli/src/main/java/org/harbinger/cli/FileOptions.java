@@ -103,6 +103,10 @@ final class FileOptions {
             values.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
         }
         Source.Dialect dialect = new Source.Dialect(comments, titleLines, allowRaggedRows);
-        return new Source(file, encoding, new Source.Choices(columns, values, ignored, allowPartial, expectedRows, dialect), idPrefix);
+        return new Source(
+                file,
+                encoding,
+                new Source.Choices(columns, values, ignored, allowPartial, expectedRows, dialect),
+                idPrefix);
     }
 }

@@ -85,9 +85,18 @@ final class ImportCommand implements Callable<Integer> {
             description = "Take this as a real id, though it seems to be none, as NA does.")
     List<String> allowedIds = new ArrayList<>();
 
+    @Option(
+            names = "--positive",
+            paramLabel = "NE|NW|SE|SW",
+            description = "The hemispheres in which positive coordinates lie, if the file leaves that in doubt.")
+    @Nullable
+    String positive;
+
     // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
     // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
-    @Option(names = "--allow-replace", description = "Let rows move a sensor over 1 km, or change its kind.")
+    @Option(
+            names = "--allow-replace",
+            description = "Let rows move a sensor over 1 km, change its kind, or shorten what it has.")
     boolean allowReplace;
 
     // Saves editing the rows that look swapped, as 1 of 88 was in a real file. Off, since turning them round unasked is
@@ -181,6 +190,10 @@ final class ImportCommand implements Callable<Integer> {
         Refusal.require(
                 decimalMark == null || decimalMark == '.' || decimalMark == ',', "--decimal-mark", "must be . or ,");
         Refusal.require(
+                positive == null || List.of("NE", "NW", "SE", "SW").contains(positive),
+                "--positive",
+                "must be NE, NW, SE or SW");
+        Refusal.require(
                 history || (zone == null && timeFormat == null && conversions.isEmpty() && !retrain),
                 "--history",
                 "is needed for --zone, --time-format, --convert and --retrain");
@@ -216,7 +229,8 @@ final class ImportCommand implements Callable<Integer> {
                                         swapped(),
                                         dryRun,
                                         attributes,
-                                        allowedIds),
+                                        allowedIds,
+                                        positive),
                                 report,
                                 bar)
                         .run(source);

@@ -63,6 +63,6 @@ final class CommentedIds {
         Refusal.require(
                 !suspects.containsKey(draft.id()),
                 "row",
-                "seems to be a registered sensor's, commented out; start it with # if so, or else give its id to --allow-id");
+                "seems to be a registered sensor's, commented out; give its mark to --comment if so, or else give its id to --allow-id");
     }
 }

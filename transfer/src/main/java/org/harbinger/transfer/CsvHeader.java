@@ -25,13 +25,15 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
 
     private static final int MAX_RECORDS_ABOVE = 200;
 
-    static CsvHeader find(String head, WantedColumns wanted) {
+    static CsvHeader find(String head, WantedColumns wanted, Source.Dialect dialect) {
         List<CsvHeader> candidates = new ArrayList<>();
         for (int i = 0; i < SEPARATORS.length(); i++) {
             char separator = SEPARATORS.charAt(i);
             try {
                 AtomicInteger above = new AtomicInteger();
-                splitter(separator).allowUnclosedQuote(true).ofCsvRecord(head).stream()
+                splitter(separator, dialect.hashStartsComment()).allowUnclosedQuote(true).ofCsvRecord(head).stream()
+                        .filter(record -> record.getStartingLineNumber() > dialect.titleLines()
+                                && !dialect.isOtherComment(record.getField(0)))
                         .takeWhile(record -> record.isComment() || above.getAndIncrement() < MAX_RECORDS_ABOVE)
                         .forEach(record -> candidates.add(of(record, separator, wanted)));
             } catch (CsvParseException e) {
@@ -39,7 +41,7 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
             }
         }
         if (candidates.isEmpty()) {
-            throw new BadFile(1, "a quote is misplaced, or the file is neither CSV nor JSON");
+            throw new BadFile(1, "a quote is misplaced, every line is skipped, or the file is neither CSV nor JSON");
         }
         return Collections.min(
                 candidates,
@@ -66,8 +68,7 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
     /** A comment's text, split as a row would be. */
     static List<String> cellsOf(String text, char separator) {
         try {
-            return splitter(separator)
-                    .commentStrategy(CommentStrategy.NONE)
+            return splitter(separator, false)
                     .allowUnclosedQuote(true)
                     .ofSingleCsvRecord(text)
                     .getFields();
@@ -80,10 +81,10 @@ record CsvHeader(char separator, long line, List<String> names, long required, b
         return required == wanted.required().size();
     }
 
-    static CsvReader.CsvReaderBuilder splitter(char separator) {
+    static CsvReader.CsvReaderBuilder splitter(char separator, boolean hashStartsComment) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
-                .commentStrategy(CommentStrategy.READ)
+                .commentStrategy(hashStartsComment ? CommentStrategy.READ : CommentStrategy.NONE)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .trimWhitespacesAroundQuotes(true);

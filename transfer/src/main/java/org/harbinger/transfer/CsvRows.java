@@ -14,7 +14,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
-import org.harbinger.transfer.CsvShape.End;
 import org.jspecify.annotations.Nullable;
 
 /** Reads delimited text. Files that were joined have more headers than the first, and each rules the rows below it. */
@@ -22,25 +21,23 @@ final class CsvRows {
     /** In the US Geological Survey's RDB files, the record under a header has each column's width and type. */
     private static final Pattern RDB_FORMAT = Pattern.compile("\\d+[sdn]");
 
-    private static final Pattern WKT = Pattern.compile("\\(\\s*-?\\d");
-    private static final Pattern BRACKETS = Pattern.compile("[\\[\\]()]");
-    private static final Pattern INDENTED_COMMENT = Pattern.compile("[\\s\\h\\uFEFF]++#");
+    /** How other programs mark a comment. An apostrophe before the mark keeps the text. */
     private static final Pattern OTHER_COMMENT = Pattern.compile("\\s*+(//|/\\*|;|(%++|#)\\s|--++\\s*+[^\\s-])");
-    private static final Pattern PLAIN_COMMENT = Pattern.compile("[^#]*+#[#\\s]");
-    private static final Pattern DATUM = Pattern.compile("\\d|://");
-    private static final Pattern PLACEHOLDER = Pattern.compile("(?i)\\s*+(tb[acd]|todo|unknown|missing|pending)\\s*+");
+
     private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|(%++|#)\\s)");
-    private static final Pattern PLACE =
-            Pattern.compile("(?i)point\\s*+\\(\\s*+-?\\d|\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}");
-    private static final Pattern DATE = Pattern.compile("[\\s\"]*+\\d{1,4}[-/.]\\d{1,2}[-/.]\\d.*");
+
+    /** Under any separator: a point, two coordinates, a device's address, or a name and two numbers or a time. */
+    private static final Pattern LIKE_ROW = Pattern.compile(
+            "(?i)point\\s*+\\(\\s*+-?\\d|^[^:]*\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}"
+                    + "|[,;\\t|](?:coap|https?)://|(?:[,;\\t|][ \"]*+-?\\d++(?:\\.\\d++|-\\d\\d-\\d\\d[ T]\\d[\\d:.+Z-]++)?[ \"°NSEW]*+){2}(?![^,;\\t|])");
+
     private static final Pattern DEGREES =
             Pattern.compile("(?i)[°º].*|deg.*|decimal.*|rad.*|[NSEW]|north|south|east|west");
-    private static final Pattern ANY_SEPARATOR = Pattern.compile("[" + CsvHeader.SEPARATORS + "]");
-    private static final Pattern NUMBER = Pattern.compile("[\\s\"]*+[-+−]?\\d++(?:\\.\\d++)?[\\s°]*+[NSEW]?[\\s\"]*+");
 
     private final WantedColumns wanted;
     private final Row.Sink rows;
     private final Paging paging;
+    private final Source.Dialect dialect;
     private final CsvHeader first;
 
     /** Rows wait here until the shape is known, and the latest until it is known not to be the file's last. */
@@ -50,7 +47,6 @@ final class CsvRows {
     private List<String> names = List.of();
     private Layout layout = Layout.NONE;
     private boolean underHeader;
-    private boolean anySound;
 
     /** The first line under the latest header that may be another, with unknown names. 0 if there is none. */
     private long lineOfWords;
@@ -58,18 +54,19 @@ final class CsvRows {
     /** An export's first cell is an id, whatever it starts with, unless that is an unquoted #. */
     private boolean exported;
 
-    CsvRows(WantedColumns wanted, Row.Sink rows, Paging paging, String head) {
+    CsvRows(WantedColumns wanted, Row.Sink rows, Paging paging, Source.Dialect dialect, String head) {
+        this.dialect = dialect;
         this.paging = paging;
         this.wanted = wanted;
         this.rows = rows;
-        this.first = CsvHeader.find(head, wanted);
+        this.first = CsvHeader.find(head, wanted, dialect);
     }
 
     void read(Text text) {
         use(first.names(), "");
         long line = 0;
         try {
-            for (CsvRecord record : CsvHeader.splitter(first.separator())
+            for (CsvRecord record : CsvHeader.splitter(first.separator(), dialect.hashStartsComment())
                     .allowUnclosedQuote(false)
                     .ofCsvRecord(text)) {
                 line = record.getStartingLineNumber();
@@ -84,108 +81,89 @@ final class CsvRows {
             }
             throw new BadFile("the row after line " + line + " has a quote that is misplaced or never closed");
         }
-        handOver(1, End.CLOSED);
-        boolean unended =
-                !text.endsCell() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line;
-        // One refused row keeps a gateway from starting, and its list of devices is kept by hand.
-        boolean doubtful =
-                text.mayHaveBrokenOff() && anySound && !wanted.required().contains(Column.URL);
-        handOver(0, !unended ? End.CLOSED : doubtful ? End.DOUBTFUL : End.LIKELY_WHOLE);
+        handOver(1, false);
+        handOver(0, !text.endsCell() && !waiting.isEmpty() && waiting.getLast().getStartingLineNumber() == line);
     }
 
     private void sort(long line, CsvRecord record) {
         List<String> fields = record.getFields();
         requireNoRowsInside(line, record);
-        CsvHeader marked = record.isComment() && (first.commented() || !underHeader) && line > first.line()
-                ? CsvHeader.of(record, first.separator(), wanted)
-                : null;
-        boolean likeHeader = marked != null && marked.isWhole(wanted);
-        if (marked != null && likeHeader && first.commented()) {
-            useAnother(marked.names(), line);
-        } else if (marked != null
-                && likeHeader
-                && marked.names().size() == names.size()
-                && !hasSameOrder(marked.names())) {
-            throw new BadFile(
-                    line, "the comment may be the header of the rows below; take off its # if so, or else take it out");
+        if (line <= dialect.titleLines()) {
+            skipProse(Skipped.Why.TITLE, line, fields);
         } else if (isComment(record)) {
             takeComment(line, record);
         } else if (line < first.line()) {
             takeAboveHeader(line, fields);
-        } else if (fields.equals(names) || (!hasNumbers(fields) && isHeader(fields))) {
-            takeHeader(line, fields);
+        } else if (fields.equals(names) || (!hasNumbers(fields) && namesColumns(fields))) {
+            useAnother(fields, line);
         } else if (underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields))) {
             rows.skip(Skipped.Why.LEGEND, line);
+        } else if (lineOfWords > 0) {
+            refuse(
+                    line,
+                    fields,
+                    "is below a line of words, which may be another header; name that line's columns as the first"
+                            + " header does, or give --allow-ragged-rows if it is no header");
+        } else if (!underHeader && !dialect.allowRagged() && !hasNumbers(fields) && isOnlyWords(fields)) {
+            lineOfWords = line;
+            refuse(line, fields, "has words where numbers belong");
         } else {
             if (width(fields) == 1) {
                 rows.remark(line, fields.getFirst());
-            } else if (lineOfWords > 0 && (!looksLikeData(fields) || hasYearForPlace(fields))) {
-                refuse(line, fields, "is below a line of words, which may be another header");
-                return;
-            } else if (lineOfWords > 0) {
-                throw new BadFile("line " + lineOfWords
-                        + " is another header whose columns are unknown, or a row of words; name them as in"
-                        + " the first header, or else start the line with # and a space");
             }
             underHeader = false;
             waiting.add(record);
             if (shape != null || waiting.size() == CsvShape.OPENING_ROWS) {
-                handOver(1, End.CLOSED);
+                handOver(1, false);
             }
         }
     }
 
-    /** Where the first column is free text, "#1 Mill St" may be a row's name as well as a row that is commented out. */
     private void takeComment(long line, CsvRecord record) {
         String text = record.isComment() ? "#" + record.getField(0) : joined(record.getFields());
         List<String> cells = record.isComment() ? CsvHeader.cellsOf(text, first.separator()) : record.getFields();
+        CsvHeader marked = CsvHeader.of(record, first.separator(), wanted);
         boolean below = line > first.line();
-        if (below && mayBeRow(cells)) {
+        boolean likeHeader = below && record.isComment() && marked.isWhole(wanted);
+        boolean undeclared = below && dialect.comments().isEmpty();
+        if (likeHeader && first.commented()) {
+            useAnother(marked.names(), line);
+        } else if (likeHeader && undeclared && !underHeader && isReordered(marked.names())) {
+            throw new BadFile(
+                    line,
+                    "the comment may be the header of the rows below; take off its # if so, or else give --comment '#'");
+        } else if (undeclared && mayBeRow(cells)) {
             refuse(
                     line,
                     cells,
-                    "starts with #, and may be a comment or a row; put a space after the # to skip it,"
-                            + " or quotes round the cell to take it, or make the id the first column");
+                    "starts with #, and may be a comment or a row; give --comment '#' to skip such lines, or"
+                            + " --comment none to take them");
         } else if (below && underHeader && hasDegrees(uncommented(cells)) && takeUnits(uncommented(cells))) {
             rows.skip(Skipped.Why.LEGEND, line);
         } else {
-            rows.skip(Skipped.Why.COMMENT, line);
-            rows.remark(line, joined(record.getFields()));
+            skipProse(Skipped.Why.COMMENT, line, record.getFields());
         }
     }
 
+    private void skipProse(Skipped.Why why, long line, List<String> fields) {
+        rows.skip(why, line);
+        rows.remark(line, joined(fields));
+    }
+
+    /** "#7" may be an id and "#1 Mill St" a name, but no number starts so. "# " and "##" always start a comment. */
     private boolean mayBeRow(List<String> cells) {
-        List<Column> required = wanted.required().stream()
-                .map(column -> layout.positions().containsKey(column) ? column : column.standIn())
-                .toList();
-        return !PLAIN_COMMENT.matcher(cells.getFirst()).lookingAt()
+        String start = cells.getFirst().substring(cells.getFirst().indexOf('#') + 1);
+        return !start.startsWith("#")
+                && start.equals(start.stripLeading())
                 && cells.size() >= width(names)
                 && width(cells) <= names.size()
-                && Stream.concat(required.stream(), Stream.of(Column.DATE))
-                        .noneMatch(column -> layout.positions()
-                                .getOrDefault(column, List.of())
-                                .contains(0))
-                && required.stream()
-                        .anyMatch(column -> column != Column.ID
-                                && DATUM.matcher(cell(cells, column)).find());
+                && hasNumbers(cells);
     }
 
     private static List<String> uncommented(List<String> cells) {
         List<String> bare = new ArrayList<>(cells);
         bare.set(0, cells.getFirst().substring(cells.getFirst().indexOf('#') + 1));
         return bare;
-    }
-
-    /** Words that name hardly a column may be a row. That matters only if rows follow. */
-    private void takeHeader(long line, List<String> fields) {
-        if (fields.equals(names) || wanted.namedBy(fields).size() >= 2) {
-            useAnother(fields, line);
-            return;
-        }
-        if (lineOfWords == 0 && fields.stream().noneMatch(PLACEHOLDER.asMatchPredicate())) {
-            lineOfWords = line;
-        }
-        refuse(line, fields, "has words where numbers belong");
     }
 
     private void refuse(long line, List<String> fields, String cause) {
@@ -197,10 +175,11 @@ final class CsvRows {
                 Refusal.invalid("row", cause)));
     }
 
-    private boolean hasSameOrder(List<String> header) {
-        return IntStream.range(0, names.size())
-                .allMatch(
-                        i -> wanted.namedBy(header.subList(i, i + 1)).equals(wanted.namedBy(names.subList(i, i + 1))));
+    private boolean isReordered(List<String> header) {
+        return header.size() == names.size()
+                && !IntStream.range(0, names.size())
+                        .allMatch(i -> wanted.namedBy(header.subList(i, i + 1))
+                                .equals(wanted.namedBy(names.subList(i, i + 1))));
     }
 
     /** Two stray quotes make one cell of all the rows between them. */
@@ -224,81 +203,54 @@ final class CsvRows {
         return String.join(String.valueOf(first.separator()), fields);
     }
 
-    /** A spreadsheet puts quotes round a comment that holds the separator. */
+    /** Unless the operator names the marks, an indented # counts, and so does a lone cell that a spreadsheet has quoted. */
     private boolean isComment(CsvRecord record) {
         String start = record.getField(0);
-        return record.isComment()
-                || (start.indexOf('#') > 0
-                        && INDENTED_COMMENT.matcher(start).lookingAt()
-                        && !(exported && start.charAt(0) > ' '))
-                || (start.startsWith("#") && width(record.getFields()) == 1);
-    }
-
-    /** Whether a line whose columns are unknown is more likely a row than a title or a footer. */
-    private boolean looksLikeData(List<String> fields) {
-        List<String> cells =
-                fields.stream().flatMap(ANY_SEPARATOR::splitAsStream).toList();
-        boolean timed = wanted.required().contains(Column.TIME);
-        long dates = cells.stream().filter(DATE.asMatchPredicate()).count();
-        long numbers = cells.stream().filter(NUMBER.asMatchPredicate()).count();
-        return (width(cells) >= 3 && numbers > 0 && numbers + (timed ? dates : 0) >= 2)
-                || (!timed
-                        && PLACE.matcher(joined(fields)).find()
-                        && fields.getFirst().indexOf(':') < 0)
-                || (width(fields) == width(names)
-                        && ((hasNumbers(fields) && dates < (timed ? 2 : 1))
-                                || cell(fields, Column.URL).contains("://")));
-    }
-
-    /** As in the footer "Version,2,2026". */
-    private boolean hasYearForPlace(List<String> fields) {
-        return width(fields) <= names.size()
-                && Stream.of(Column.LAT, Column.LON)
-                        .anyMatch(axis -> cell(fields, axis).matches("20\\d\\d"));
+        if (record.isComment() || !dialect.comments().isEmpty()) {
+            return record.isComment() || dialect.isOtherComment(start.isEmpty() ? joined(record.getFields()) : start);
+        }
+        int hash = start.indexOf('#');
+        return hash == 0
+                ? width(record.getFields()) == 1
+                : hash > 0
+                        && !exported
+                        && CellText.unguard(start.substring(0, hash).replace("\uFEFF", ""))
+                                .isEmpty();
     }
 
     /** A title is skipped. What may be data is refused, since nothing says which columns it has. */
     private void takeAboveHeader(long line, List<String> fields) {
-        if (looksLikeData(fields)) {
-            paging.noteRecord(() -> joined(fields));
-            Refusal flaw = Refusal.invalid(
-                    "row",
-                    "is above the header on line " + first.line()
-                            + "; give it a header that names its columns, or start it with # if it is a title");
-            rows.accept(new Row(line, Map.of(), false, flaw));
+        boolean fits = width(fields) == width(names)
+                && hasNumbers(fields)
+                && Stream.of(Column.LAT, Column.VALUE).anyMatch(column -> Numbers.isPlain(cell(fields, column)));
+        if (fits || LIKE_ROW.matcher(joined(fields)).find()) {
+            refuse(
+                    line,
+                    List.of(),
+                    "is above the header on line " + first.line() + "; give it a header that names its columns, or"
+                            + " give --skip-lines " + (first.line() - 1) + " if it is a title");
         } else {
-            rows.skip(Skipped.Why.TITLE, line);
-            rows.remark(line, joined(fields));
+            skipProse(Skipped.Why.TITLE, line, fields);
         }
     }
 
-    private void handOver(int kept, End end) {
+    /** {@code unended} is for the last row of a file that has no last line break. */
+    private void handOver(int kept, boolean unended) {
         if (shape == null) {
             shape = new CsvShape(
-                    names, waiting.stream().map(CsvRecord::getFields).toList());
+                    names, layout, waiting.stream().map(CsvRecord::getFields).toList(), dialect.allowRagged());
         }
         while (waiting.size() > kept) {
             CsvRecord record = waiting.remove();
             List<String> fields = record.getFields();
-            boolean cut = shape.looksCut(fields, layout, end);
-            Refusal ragged = shape.flawOf(fields, layout, end);
-            if (ragged == null && cut && !canAwaitVerdict(fields)) {
-                ragged = Refusal.invalid("row", CsvShape.CUT_SHORT);
-            }
-            take(record.getStartingLineNumber(), fields, end != End.CLOSED, cut, ragged);
+            Refusal ragged = unended && fields.getLast().endsWith("\0")
+                    ? Refusal.invalid("row", "ends in zero bytes, so the file is cut short; fetch it again")
+                    : shape.flawOf(fields);
+            take(record.getStartingLineNumber(), fields, unended, ragged);
         }
     }
 
-    /** Whether the importer may judge a row that looks cut: not if the last cell has to be compared here. */
-    private boolean canAwaitVerdict(List<String> fields) {
-        int last = fields.size() - 1;
-        return fields.size() == width(names)
-                && !layout.filters().containsKey(last)
-                && layout.positions().values().stream().noneMatch(places -> places.size() > 1 && places.contains(last));
-    }
-
-    private void take(long line, List<String> fields, boolean unended, boolean cut, @Nullable Refusal ragged) {
-        anySound |= ragged == null;
+    private void take(long line, List<String> fields, boolean unended, @Nullable Refusal ragged) {
         Layout.Cells record = (position, _) -> position < fields.size() ? textAt(fields, position) : "";
         // In a ragged row, the filter may be looking at the wrong cell.
         if (ragged == null && !wanted.selects(layout, record)) {
@@ -308,8 +260,13 @@ final class CsvRows {
         }
         Refusal flaw = ragged != null ? ragged : flawOfId(cell(fields, Column.ID));
         String start = fields.getFirst();
-        if (flaw == null && OTHER_COMMENT.matcher(start).lookingAt() && !(exported && isAsExported(start))) {
-            flaw = Refusal.invalid("row", "seems to be commented out; start it with # if so, or else with '");
+        if (flaw == null
+                && dialect.comments().isEmpty()
+                && OTHER_COMMENT.matcher(start).lookingAt()
+                && !(exported && isAsExported(start))) {
+            flaw = Refusal.invalid(
+                    "row",
+                    "seems to be commented out; if so, give its mark, as in --comment //, or else give --comment none");
         }
         Map<Column, String> cells = new EnumMap<>(Column.class);
         if (flaw == null) {
@@ -318,11 +275,8 @@ final class CsvRows {
             cells.put(Column.ID, CellText.unguard(cell(fields, Column.ID)));
         }
         boolean open = unended && flaw == null && fields.size() == width(names);
-        if (open && cut) {
-            flaw = Refusal.invalid("row", CsvShape.CUT_SHORT);
-        }
         Row row = new Row(line, cells, layout, layout.readOthers(record), first.separator() == ';', open, flaw);
-        if (flaw == null || open) {
+        if (flaw == null) {
             paging.noteRow(row, () -> joined(fields));
         } else if (width(fields) > 1) {
             paging.noteRecord(() -> joined(fields));
@@ -343,7 +297,7 @@ final class CsvRows {
     }
 
     private void useAnother(List<String> header, long line) {
-        handOver(0, End.CLOSED);
+        handOver(0, false);
         use(header, "line " + line + " is another header, in which ");
     }
 
@@ -359,34 +313,39 @@ final class CsvRows {
                 && layout.positions().getOrDefault(Column.ID, List.of()).contains(0);
     }
 
-    /** A quick test that nearly every row passes, and no header: the required cells but the id start like numbers. */
+    /** A quick test that nearly every row passes, and no header: the required cells but the id look like data. */
     private boolean hasNumbers(List<String> fields) {
         for (Column column : wanted.required()) {
             String cell = cell(fields, layout.positions().containsKey(column) ? column : column.standIn());
-            if (column != Column.ID && !startsLikeNumber(cell) && !cell.startsWith("POINT")) {
+            if (column != Column.ID && !startsLikeNumber(cell) && !cell.startsWith("POINT") && !cell.contains("://")) {
                 return false;
             }
         }
         return true;
     }
 
-    /** A row may hold a word such as "sensor", so under two known names make a header only of nothing but words. */
-    private boolean isHeader(List<String> fields) {
-        List<String> words = fields.stream()
-                .filter(field -> field.chars().anyMatch(Character::isLetter)
-                        && !WKT.matcher(field).find())
-                .toList();
-        boolean onlyWords = words.size() == width(fields) && words.stream().noneMatch(CsvRows::startsLikeNumber);
-        boolean unknownNames = onlyWords
-                && !underHeader
-                && Stream.of(Column.URL, Column.POINT).noneMatch(layout.positions()::containsKey)
-                && words.size() >= names.size()
+    /** A row may hold a word such as "sensor", so it takes the names of two columns to make a header. */
+    private boolean namesColumns(List<String> fields) {
+        return wanted.namedBy(fields.stream()
+                                .filter(field ->
+                                        !field.contains("(") || !field.strip().regionMatches(true, 0, "point", 0, 5))
+                                .toList())
+                        .size()
+                >= 2;
+    }
+
+    /** Whether a line could be a header whose names are unknown: it has a different word in every column. */
+    private boolean isOnlyWords(List<String> fields) {
+        List<String> words = fields.subList(0, width(fields));
+        return Stream.of(Column.URL, Column.POINT).noneMatch(layout.positions()::containsKey)
+                && words.size() >= width(names)
                 && Set.copyOf(words).size() == words.size()
                 && words.stream()
-                        .noneMatch(word -> Numbers.isBlank(word) || word.chars().anyMatch(Character::isDigit));
-        return unknownNames
-                || (words.size() >= 2
-                        && wanted.namedBy(words).size() >= (onlyWords && words.size() >= names.size() ? 1 : 2));
+                        .allMatch(word -> !Numbers.isBlank(word)
+                                && Character.isLetter(word.strip().charAt(0))
+                                && !Numbers.isPlaceholder(word))
+                && (wanted.namedBy(words).size() == 1
+                        || words.stream().flatMapToInt(String::chars).noneMatch(Character::isDigit));
     }
 
     /** Data loggers put units in records under the header. Each counts as if its column's name had it in brackets. */
@@ -414,11 +373,12 @@ final class CsvRows {
     }
 
     private String remarkIn(List<String> fields, Column column) {
-        return BRACKETS.matcher(cell(fields, column)).replaceAll("").strip();
+        return cell(fields, column).replaceAll("[\\[\\]()]", "").strip();
     }
 
     private static boolean startsLikeNumber(String cell) {
-        return !cell.isEmpty() && (Character.isDigit(cell.charAt(0)) || cell.charAt(0) == '-');
+        String text = cell.stripLeading();
+        return !text.isEmpty() && (Character.isDigit(text.charAt(0)) || text.charAt(0) == '-');
     }
 
     private String cell(List<String> fields, Column column) {

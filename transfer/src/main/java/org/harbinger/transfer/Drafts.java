@@ -15,6 +15,8 @@ final class Drafts {
     static final List<Column> OPTIONAL = List.of(
             Column.KIND,
             Column.GATEWAY,
+            Column.LAT_HEMISPHERE,
+            Column.LON_HEMISPHERE,
             Column.NAME,
             Column.CAPACITY,
             Column.READS_PER_HOUR,
@@ -48,9 +50,9 @@ final class Drafts {
                         row.cells().get(Column.NAME),
                         Numbers.count(Column.CAPACITY, row.text(Column.CAPACITY)),
                         Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR)),
-                        Numbers.flag(Column.PAUSED, row.text(Column.PAUSED)),
-                        Numbers.flag(Column.OUT_OF_SERVICE, row.text(Column.OUT_OF_SERVICE)),
-                        Numbers.flag(Column.REPORTS, row.text(Column.REPORTS)),
+                        Numbers.flag(Column.PAUSED.key(), row.text(Column.PAUSED)),
+                        Numbers.flag(Column.OUT_OF_SERVICE.key(), row.text(Column.OUT_OF_SERVICE)),
+                        Numbers.flag(Column.REPORTS.key(), row.text(Column.REPORTS)),
                         null,
                         attributes,
                         options.allowReplace() ? null : true)
@@ -99,7 +101,7 @@ final class Drafts {
         Refusal.require(
                 had.length() <= cell.length() || !had.replace(',', '.').startsWith(cell.replace(',', '.')),
                 "row",
-                CsvShape.CUT_SHORT);
+                "may be cut short, since the file ends in the start of what the sensor has; if it is whole, give --allow-replace");
     }
 
     /** Whether these hold the fields that every export has, and hardly any other file. */

@@ -57,14 +57,6 @@ final class ExtraColumns {
         return texts.isEmpty() ? null : texts;
     }
 
-    /** Whether no part of the row's cell at {@code position} is kept. */
-    boolean passesOver(Row row, int position) {
-        String name = row.layout().names().get(position).text();
-        return row.layout().others().contains(position)
-                && !name.equals(EXPORTED)
-                && !isChosen(keyOf(name), !keyOf(name).equals(name));
-    }
-
     void requireChosen(Source.Contents file) {
         List<String> keys = file.others().stream().map(ExtraColumns::keyOf).toList();
         for (String key : chosen == null || keys.contains(EXPORTED) ? List.<String>of() : chosen) {

@@ -1,323 +1,252 @@
 package org.harbinger.transfer;
 
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the hemisphere that a file states for a coordinate outside its cell: in its column's name, or in another column. */
+/**
+ * Gives a coordinate its sign. The hemisphere is that of its own cell, or else of a hemisphere column, or else the
+ * operator's, or else the one that its column's name states plainly. For one thread.
+ */
 final class Hemispheres {
-    private static final String SOUTH = word("s|south(?:ern|wards?)?|s[uü]d(?:lich\\p{L}*)?|sur|sul|zb|南纬");
-    private static final String WEST = word("w|west(?:ern|wards?|lich\\p{L}*)?|ouest|oeste|ovest|wl|西经");
-    private static final String NORTH_OR_EAST = word("n|e|north(?:ern|wards?)?|east(?:ern|wards?)?");
-    private static final Pattern NAMES_SOUTH_OR_WEST = Pattern.compile(SOUTH + "|" + WEST);
-    private static final Pattern NAMES_SOUTH = Pattern.compile(SOUTH);
-    private static final Pattern NAMES_NORTH_OR_EAST = Pattern.compile(NORTH_OR_EAST);
-    private static final Pattern REVERSED = Pattern.compile(
-            signed("\\+", "pos", NAMES_SOUTH_OR_WEST.pattern()) + "|" + signed("[-−]", "neg", NORTH_OR_EAST));
-    private static final Pattern USUAL = Pattern.compile(
-            signed("\\+", "pos", NORTH_OR_EAST) + "|" + signed("[-−]", "neg", NAMES_SOUTH_OR_WEST.pattern()));
-    private static final Pattern MINUS =
-            Pattern.compile("neg|minus|(?<![\\p{L}\\d])[-−](?! \\p{L}{2})|(?<! )[-−](?![\\p{L}\\d])");
+    private static final String CURE =
+            "say where positive coordinates lie with --positive NE (the usual signs), NW, SE or SW";
 
-    /** East in German and Dutch, and west in French and Spanish. Alone in brackets, it stands for a degree sign. */
-    private static final Pattern EITHER_SIDE = Pattern.compile(word("o"));
+    /** The words of a coordinate's name that say nothing of its side, or only state the usual signs. */
+    private static final Pattern FILLER =
+            Pattern.compile("lat(?:itude)?|l(?:ongitude|ong?|ng)|deg(?:rees?)?|decimal|wgs ?\\d*|n/s|e/w"
+                    + "|(?:south|west) negative|negative (?:for )?(?:south|west)|(?:\\p{L}\\.){2,}|[^\\p{L}+]");
 
-    private static final Pattern OWN_SIDE = Pattern.compile("[NSEW]\\h*+\\z");
-    private static final Pattern RADIANS = Pattern.compile(word("rad|radians?"));
-    private static final Pattern RUN_TOGETHER = Pattern.compile("(?:lat|latitude|long?|lng|longitude)?([sw])");
-    private static final String SIDE = "(?:hem\\p{L}*|dir\\p{L}*|ref|ind(?!ex|oor)\\p{L}*)";
-    private static final Pattern LAT_SIDE =
-            Pattern.compile("lat(?:itude)?(?:ns|" + SIDE + ")|(?:ns|northsouth)" + SIDE);
-    private static final Pattern LON_SIDE =
-            Pattern.compile("(?:long?|lng|longitude)(?:ew|" + SIDE + ")|(?:ew|eastwest)" + SIDE);
+    private static final Pattern SIDE_WORD = Pattern.compile(
+            "\\b(?:[swo]|(?:south|west)\\p{L}*|s[uü]d\\p{L}*|su[rl]|ouest|oeste|ovest|zb|wl|pos|neg|positive|negative)\\b|南|西");
 
-    /** Columns that count only where they hold a side. A bare direction may be that of a road, and never does. */
-    private static final Pattern PERHAPS_SIDE =
-            Pattern.compile("hem(?:i|isph\\p{L}*)?\\d?|(?:gps)?(?:lat|latitude|long?|lng|longitude)"
-                    + "(?:ref|sign|card\\p{L}*|units?|side|letter|suffix)");
+    /** Under these names, a letter may be a hemisphere, a part of town or the way that a road runs. */
+    private static final Pattern PERHAPS_SIDE = Pattern.compile(
+            "(?:unnamed|column|field|dir|side|hem|hemi|hemisph\\p{L}*)?\\d*|(?:[nsewoz]|north|south|east|west|est|ouest|or){2,3}");
 
-    /** Under such a name, or none, "South" or "S" is as likely a part of town as a hemisphere. */
-    private static final Pattern PERHAPS_DISTRICT =
-            Pattern.compile("(?:n|s|north|south)(?:or)?(?:n|s|north|south)|(?:e|w|east|west)(?:or)?(?:e|w|east|west)"
-                    + "|eo|ow|nz|estouest|esteoeste|oo?stwest|nords[uü]d|nortesu[rl]");
+    private static final Pattern SURELY_SIDE = Pattern.compile(
+            "(?:gps)?(?:lat|latitude|long?|lng|longitude|ns|ew)(?:ns|ew|hem\\p{L}*|dir\\p{L}*|ref|ind|indicator|sign|side|card\\p{L}*)");
 
-    /** Under a name such as {@code lat_ref}, this is another coordinate. A whole number may be a sign. */
-    private static final Pattern FRACTION = Pattern.compile("-?\\d++[.,]0*+[1-9]\\d*+");
+    private static final Set<String> FOREIGN_SIDES =
+            Set.of("SUD", "SÜD", "SUR", "SUL", "Z", "ZUID", "O", "OUEST", "OESTE", "OVEST");
 
-    /** So is this, if it is next to the row's own. */
-    private static final Pattern ROUNDED = Pattern.compile("(-?(?:[2-9]|[1-9]\\d\\d?))[.,]0++");
-
-    private static final Pattern UNNAMED = Pattern.compile("(?:unnamed|column|field)?\\d*");
-    private static final Pattern LAT_CELL = Pattern.compile("([NS])(?:(?:ORTH|OUTH)(?:ERN)?|[EW]|\\.)?");
-    private static final Pattern LON_CELL = Pattern.compile("[NS]?([EW])(?:A?E?ST(?:ERN)?|\\.)?");
-
-    /** Cells that may mean south or west in another language. */
-    private static final Pattern OTHER_LAT_CELL = Pattern.compile("z|zuid|" + SOUTH);
-
-    private static final Pattern OTHER_LON_CELL = Pattern.compile("o|" + WEST);
+    /** What a coordinate's name says about its sign. */
+    private enum Named {
+        NOTHING,
+        NORTH_OR_EAST,
+        SOUTH_OR_WEST
+    }
 
     /**
-     * What the records of one layout say about one axis.
+     * What one header says about one axis.
      *
-     * @param named whether the coordinate's own name says south or west
-     * @param reversed whether it says that those are positive
-     * @param silent whether it says nothing of sides or signs
-     * @param others the positions of the columns that may state the side
-     * @param withNeighbours those, and then the {@link #neighbours}
+     * @param sure the columns that hold its hemisphere, by their index in {@link Row#others}
+     * @param known those that count where they hold a side of this axis, and may hold other things
+     * @param doubtful those in which a side may mean something else
      */
-    private record Side(
-            Column axis,
-            boolean named,
-            boolean reversed,
-            boolean silent,
-            List<Integer> others,
-            List<Integer> withNeighbours) {}
+    private record Header(
+            Column axis, String name, Named named, List<Integer> sure, List<Integer> known, List<Integer> doubtful) {}
 
-    /** Numbers of one sign in one column, for which no side was stated. */
-    private record Bare(Column axis, String column, boolean negative) {}
+    /** Numbers of one sign in one column, for which nothing states a side. */
+    private record Bare(Column axis, String name, boolean negative) {}
 
+    private final @Nullable String positive;
     private final Set<Bare> bare = new LinkedHashSet<>();
 
-    /** The columns that a header, or a row of units under it, has put south or west. */
-    private final Set<String> sided = new HashSet<>();
-
-    /** By column, whether its first number was negative. */
-    private final Map<ColumnName, Boolean> firstNegative = new HashMap<>();
+    /** For each column that is named as south or west, whether its first number was negative. */
+    private final Map<String, Boolean> firstNegative = new HashMap<>();
 
     private Layout layout = Layout.NONE;
-    private Side lat = of(Column.LAT, layout);
-    private Side lon = of(Column.LON, layout);
+    private Header lat;
+    private Header lon;
 
-    /** The row's {@link Column#LAT} or {@link Column#LON}, which must not be blank. For one thread. */
+    /** {@code positive} is NE, NW, SE or SW if the operator has said where positive coordinates lie. */
+    Hemispheres(@Nullable String positive) {
+        this.positive = positive;
+        lat = headerOf(Column.LAT, layout, positive);
+        lon = headerOf(Column.LON, layout, positive);
+    }
+
+    /** The row's {@link Column#LAT} or {@link Column#LON}, which must not be blank. */
     @SuppressWarnings("ReferenceEquality") // Rows under one header share its layout.
     double degrees(Column axis, Row row) {
         if (row.layout() != layout) {
             layout = row.layout();
-            lat = of(Column.LAT, layout);
-            lon = of(Column.LON, layout);
+            lat = headerOf(Column.LAT, layout, positive);
+            lon = headerOf(Column.LON, layout, positive);
         }
-        Side side = axis == Column.LAT ? lat : lon;
-        String text = row.text(axis);
+        Header header = axis == Column.LAT ? lat : lon;
+        String text = row.text(axis).strip();
         double written = Numbers.degrees(axis, text);
-        if (written == 0 || OWN_SIDE.matcher(text).find()) {
+        if (written == 0 || Character.isLetter(text.charAt(text.length() - 1)) || header.name.isEmpty()) {
             return written;
         }
-        String stated = statedBeside(side, row, written);
-        ColumnName name = layout.nameOf(axis);
-        if (name != null && (side.named || side.reversed)) {
-            sided.add(name.text());
-        } else if (name != null && side.silent && stated.isEmpty()) {
-            bare.add(new Bare(axis, name.text(), written < 0));
+        int stated = statedBeside(header, row, written);
+        if (stated != 0) {
+            Refusal.require(written > 0 || stated < 0, axis.key(), "is negative, but its hemisphere is north or east");
+            return stated * Math.abs(written);
+        } else if (positive != null) {
+            return written * signOf(axis, positive);
         }
-        if (stated.isEmpty() && !side.named && !side.reversed) {
-            return written;
-        } else if (!stated.isEmpty()) {
-            boolean negative = stated.equals("S") || stated.equals("W");
-            Refusal.require(written > 0 || negative, axis.key(), "is negative, but its hemisphere is north or east");
-            return negative ? -Math.abs(written) : written;
-        } else if (side.reversed) {
-            return -written;
+        requireNoDoubtfulSide(header, row, written);
+        if (header.named == Named.NOTHING) {
+            bare.add(new Bare(axis, header.name, written < 0));
+        } else if (header.named == Named.SOUTH_OR_WEST) {
+            // Under "°W", -122 is west too: nobody heads a column so if all of it is east.
+            if (firstNegative.computeIfAbsent(header.name, _ -> written < 0) != written < 0) {
+                throw new BadFile(row.line(), "the column " + header.name + " has numbers of both signs; " + CURE);
+            }
+            return -Math.abs(written);
         }
-        // Under "°W", -122 is west too: nobody heads a column so if all of it is east.
-        if (name != null && firstNegative.computeIfAbsent(name, _ -> written < 0) != written < 0) {
-            throw new BadFile(
-                    row.line(),
-                    "the column " + name.text() + " has numbers of both signs, so a minus may mean either side;"
-                            + " take the hemisphere out of its name, and make south and west negative");
-        }
-        return -Math.abs(written);
-    }
-
-    /** Whether the row's cell at {@code position} may be a side, by its column's name or as one of a pair. */
-    static boolean mayBeSide(Row row, int position) {
-        return Stream.of(Column.LAT, Column.LON).anyMatch(axis -> mayStateSide(axis, row.layout(), position))
-                || row.others().stream()
-                        .map(Hemispheres::asSide)
-                        .anyMatch(LAT_CELL.asMatchPredicate().or(LON_CELL.asMatchPredicate()));
+        return written;
     }
 
     /** Once all rows are read, refuses a file in which a side that is stated elsewhere may hold for bare numbers too. */
-    void requireSettled(SideRemarks remarks) {
+    void requireSettled(Prose prose) {
         for (Bare numbers : bare) {
-            String sides = numbers.axis == Column.LAT ? "(°S) or (°N)" : "(°W) or (°E)";
-            String cure = "; put " + sides + " after the column's name, to say on which side a positive number is";
-            long line = remarks.against(numbers.axis, numbers.negative);
-            if (line > 0) {
-                throw new BadFile(line, "the remark may state the hemisphere of " + numbers.column + cure);
-            } else if (!numbers.negative && sided.contains(numbers.column)) {
-                throw new BadFile("the hemisphere of " + numbers.column + " is stated under only some headers" + cure);
+            String what = "the hemisphere of " + numbers.name;
+            Prose.Topic side = numbers.axis == Column.LAT ? Prose.Topic.SOUTH : Prose.Topic.WEST;
+            prose.requireSilentOn(numbers.negative ? Prose.Topic.POSITIVE_SIDE : side, what, CURE);
+            if (!numbers.negative && firstNegative.containsKey(numbers.name)) {
+                throw new BadFile(what + " is stated under only some headers; " + CURE);
             }
         }
     }
 
-    private String statedBeside(Side side, Row row, double written) {
-        boolean inPlace = hasSideBetweenAxes(row) || hasPair(row, 2);
-        for (int position : inPlace ? side.withNeighbours : side.others) {
-            String cell = sideIn(row, position);
-            Matcher letter = (side.axis == Column.LAT ? LAT_CELL : LON_CELL).matcher(cell);
-            ColumnName name = layout.names().get(position);
-            if (letter.matches()) {
-                boolean agrees = "SW".contains(letter.group(1)) == written < 0;
-                boolean plain = isSure(side.axis, name)
-                        || PERHAPS_SIDE.matcher(name.plain()).matches();
-                if (!agrees && !plain && !isWrittenAsByReceiver(side.axis, row, position)) {
-                    throw new BadFile(
-                            row.line(),
-                            "the column " + (name.text().isEmpty() ? "with no name" : name.text())
-                                    + " may hold a hemisphere or a part of town; call it "
-                                    + side.axis.key()
-                                    + "_hemisphere if it is the first, and a name such as district if not");
-                }
-                return letter.group(1);
-            }
-            Pattern foreign = side.axis == Column.LAT ? OTHER_LAT_CELL : OTHER_LON_CELL;
-            Refusal.require(
-                    isSure(side.axis, name)
-                            ? Numbers.isBlank(cell) || isCoordinate(cell, written)
-                            : written < 0
-                                    || !foreign.matcher(cell.toLowerCase(Locale.ROOT))
-                                            .matches(),
-                    side.axis.key(),
+    /** The sign that a hemisphere column gives; 0 if there is none, or it is blank. */
+    private static int statedBeside(Header header, Row row, double written) {
+        String cell = row.text(columnOf(header.axis));
+        for (int i = 0; i < header.sure.size() && Numbers.isBlank(cell); i++) {
+            cell = row.others().get(header.sure.get(i));
+        }
+        int sign = signOf(header.axis, cell);
+        if (sign == 0 && !Numbers.isBlank(cell) && !isNear(header.axis, cell, written)) {
+            throw Refusal.invalid(
+                    header.axis.key(),
                     "has a hemisphere that is none of N, S, E and W, or is the other axis's; correct it, or give --ignore-column");
         }
-        return "";
+        for (int i = 0; i < header.known.size() && sign == 0; i++) {
+            sign = signOf(header.axis, row.others().get(header.known.get(i)));
+        }
+        return sign;
     }
 
-    private static boolean isCoordinate(String cell, double beside) {
-        Matcher rounded = ROUNDED.matcher(cell);
-        return FRACTION.matcher(cell).matches()
-                || (rounded.matches() && Math.abs(Integer.parseInt(rounded.group(1)) - beside) < 1);
+    /** A column such as {@code lat_ref} may hold another survey of the same place. */
+    private static boolean isNear(Column axis, String cell, double written) {
+        return Character.isDigit(cell.charAt(cell.length() - 1)) && Math.abs(Numbers.degrees(axis, cell) - written) < 1;
     }
 
-    /** As in 37.5,S,122.5,W. Nobody puts a part of town there. */
-    private boolean isWrittenAsByReceiver(Column axis, Row row, int position) {
-        return position == placeOf(axis, layout) + 1
-                && hasSideBetweenAxes(row)
-                && (mayStateSide(axis, layout, position) || hasPair(row, 1));
+    private void requireNoDoubtfulSide(Header header, Row row, double written) {
+        for (int index : header.doubtful) {
+            String cell = row.others().get(index);
+            if (written > 0
+                    && (signOf(header.axis, cell) < 0 || FOREIGN_SIDES.contains(cell.toUpperCase(Locale.ROOT)))) {
+                String name = layout.names().get(layout.others().get(index)).text();
+                throw new BadFile(
+                        row.line(),
+                        "the column '" + name
+                                + "' may hold a hemisphere, or something else such as a part of town; give "
+                                + columnOf(header.axis).option()
+                                + " if it is the first, or --positive NE if it is not");
+            }
+        }
     }
 
-    private boolean hasSideBetweenAxes(Row row) {
-        int latPlace = placeOf(Column.LAT, layout);
-        int lonPlace = placeOf(Column.LON, layout);
-        return Math.abs(latPlace - lonPlace) == 2
-                && Stream.of(LAT_CELL, LON_CELL).anyMatch(cell -> holds(cell, row, (latPlace + lonPlace) / 2));
+    /** 1 for north or east, -1 for south or west, and 0 for a text that is no side of this axis. */
+    private static int signOf(Column axis, String text) {
+        if (text.isEmpty()) {
+            return 0;
+        }
+        String side = text.toUpperCase(Locale.ROOT)
+                .replace("HEMISPHERE", "")
+                .replace(".", "")
+                .strip();
+        return axis == Column.LAT
+                ? switch (side) {
+                    case "N", "NORTH", "NORTHERN", "NE", "NW" -> 1;
+                    case "S", "SOUTH", "SOUTHERN", "SE", "SW" -> -1;
+                    default -> 0;
+                }
+                : switch (side) {
+                    case "E", "EAST", "EASTERN", "NE", "SE" -> 1;
+                    case "W", "WEST", "WESTERN", "NW", "SW" -> -1;
+                    default -> 0;
+                };
     }
 
-    /** Whether each coordinate has its side so many columns on, under names such as side1 and side2. */
-    private boolean hasPair(Row row, int distance) {
-        int ofLat = placeOf(Column.LAT, layout) + distance;
-        int ofLon = placeOf(Column.LON, layout) + distance;
-        return holds(LAT_CELL, row, ofLat)
-                && holds(LON_CELL, row, ofLon)
-                && unnumbered(ofLat).equals(unnumbered(ofLon));
+    private static Column columnOf(Column axis) {
+        return axis == Column.LAT ? Column.LAT_HEMISPHERE : Column.LON_HEMISPHERE;
     }
 
-    private String unnumbered(int position) {
-        return layout.names().get(position).plain().replaceAll("\\d", "");
-    }
-
-    private boolean holds(Pattern side, Row row, int position) {
-        return layout.others().contains(position)
-                && side.matcher(sideIn(row, position)).matches();
-    }
-
-    private String sideIn(Row row, int position) {
-        return asSide(row.others().get(layout.others().indexOf(position)));
-    }
-
-    private static String asSide(String cell) {
-        return cell.toUpperCase(Locale.ROOT).replace("HEMISPHERE", "").strip();
-    }
-
-    private static boolean isSure(Column axis, ColumnName name) {
-        return (axis == Column.LAT ? LAT_SIDE : LON_SIDE).matcher(name.plain()).matches();
-    }
-
-    private static Side of(Column axis, Layout layout) {
+    private static Header headerOf(Column axis, Layout layout, @Nullable String positive) {
         ColumnName name = layout.nameOf(axis);
-        if (name == null) {
-            return new Side(axis, false, false, true, List.of(), List.of());
+        if (name == null || layout.nameOf(Column.LAT) == null || layout.nameOf(Column.LON) == null) {
+            return new Header(axis, "", Named.NOTHING, List.of(), List.of(), List.of());
+        } else if (name.remark().toLowerCase(Locale.ROOT).startsWith("rad")
+                || name.words().contains("rad")
+                || name.words().contains("radians")) {
+            throw new BadFile("the column " + name.text() + " is in radians; convert it to degrees");
         }
-        List<Integer> others = layout.others().stream()
-                .filter(position -> mayStateSide(axis, layout, position))
-                .toList();
-        Matcher joined = RUN_TOGETHER.matcher(name.plain());
-        String words =
-                joined.matches() ? joined.group(1) : name.words().size() > 1 ? String.join(" ", name.words()) : "";
-        String remark = name.remark().toLowerCase(Locale.ROOT);
-        String said = words + " " + (remark.equals("o") ? "" : remark);
-        if (RADIANS.matcher(said).find() || EITHER_SIDE.matcher(said).find()) {
-            throw new BadFile("the column " + name.text()
-                    + " is not plainly in degrees north or east; convert it, or name its hemisphere as N, S, E or W");
-        }
-        boolean named = NAMES_SOUTH_OR_WEST.matcher(said).find()
-                && !NAMES_NORTH_OR_EAST.matcher(said).find()
-                && !MINUS.matcher(said).find();
-        if (named && NAMES_SOUTH.matcher(said).find() != (axis == Column.LAT)) {
-            throw new BadFile("the column " + name.text() + " names the other axis; lat and lon look swapped");
-        }
-        // The first statement counts, since "positive east negative west" has "east negative" in it too.
-        Matcher reversal = REVERSED.matcher(said);
-        Matcher usual = USUAL.matcher(said);
-        boolean reversed = reversal.find() && (!usual.find() || reversal.start() < usual.start());
-        boolean silent = Stream.of(NAMES_SOUTH_OR_WEST, NAMES_NORTH_OR_EAST)
-                .noneMatch(sides -> sides.matcher(said).find());
-        return new Side(
-                axis,
-                named,
-                reversed,
-                silent,
-                others,
-                Stream.concat(others.stream(), neighbours(axis, layout))
-                        .distinct()
-                        .toList());
-    }
-
-    private static boolean mayStateSide(Column axis, Layout layout, int position) {
-        ColumnName name = layout.names().get(position);
-        int lat = placeOf(Column.LAT, layout);
-        int lon = placeOf(Column.LON, layout);
-        boolean follows = position == placeOf(axis, layout) + 1
-                || (Math.abs(lat - lon) == 1 && position == placeOf(axis, layout) + 2);
-        return isSure(axis, name)
-                || PERHAPS_SIDE.matcher(name.plain()).matches()
-                || PERHAPS_DISTRICT.matcher(name.plain()).matches()
-                || (follows && UNNAMED.matcher(name.plain()).matches());
-    }
-
-    /** The columns that may state the side under any name, in a row whose cells have the look of it. */
-    private static Stream<Integer> neighbours(Column axis, Layout layout) {
         int place = placeOf(axis, layout);
-        Stream<Integer> beside = switch (Math.abs(placeOf(Column.LAT, layout) - placeOf(Column.LON, layout))) {
-            case 1 -> Stream.of(place + 2);
-            case 2 -> Stream.of(place + 1, place - 1);
-            default -> Stream.empty();
-        };
-        return beside.filter(layout.others()::contains)
-                .filter(position -> !layout.names().get(position).plain().contains("district"));
+        boolean interleaved = Math.abs(placeOf(Column.LAT, layout) - placeOf(Column.LON, layout)) == 2;
+        List<Integer> sure = new ArrayList<>();
+        List<Integer> known = new ArrayList<>();
+        List<Integer> doubtful = new ArrayList<>();
+        for (int index = 0; index < layout.others().size(); index++) {
+            int position = layout.others().get(index);
+            String other = layout.names().get(position).plain();
+            boolean follows = interleaved && position == place + 1;
+            if (SURELY_SIDE.matcher(other).matches()) {
+                if ((other.contains("lat") || other.startsWith("ns")) == (axis == Column.LAT)) {
+                    sure.add(index);
+                }
+            } else if (other.startsWith("hemisph") || (follows && isWrittenAsByReceiver(layout))) {
+                known.add(index);
+                doubtful.add(index);
+            } else if (PERHAPS_SIDE.matcher(other).matches() || (follows && !other.contains("district"))) {
+                doubtful.add(index);
+            }
+        }
+        return new Header(
+                axis, name.text(), positive == null ? sideInName(axis, name) : Named.NOTHING, sure, known, doubtful);
+    }
+
+    /** As in 37.5,S,122.5,W, which is how a GPS receiver writes a place. */
+    private static boolean isWrittenAsByReceiver(Layout layout) {
+        return Stream.of(Column.LAT, Column.LON)
+                .map(axis -> placeOf(axis, layout) + 1)
+                .allMatch(position -> layout.others().contains(position)
+                        && PERHAPS_SIDE
+                                .asMatchPredicate()
+                                .or(SURELY_SIDE.asMatchPredicate())
+                                .test(layout.names().get(position).plain()));
+    }
+
+    /** A name states a side if that is all it says, as in "Longitude (°W)". Anything more about sides needs the option. */
+    private static Named sideInName(Column axis, ColumnName name) {
+        String remark = name.remark().equals("o") ? "" : name.remark(); // A degree sign, as some type it.
+        String text = (String.join(" ", name.words()) + " " + remark)
+                .toLowerCase(Locale.ROOT)
+                .replace('º', ' ');
+        String said = FILLER.matcher(text).replaceAll(" ").strip();
+        int sign = signOf(axis, said);
+        if (sign != 0) {
+            return sign > 0 ? Named.NORTH_OR_EAST : Named.SOUTH_OR_WEST;
+        } else if (SIDE_WORD.matcher(said).find()) {
+            throw new BadFile("the name of the column " + name.text() + " may state a hemisphere; " + CURE);
+        }
+        return Named.NOTHING;
     }
 
     private static int placeOf(Column axis, Layout layout) {
         return layout.positions().getOrDefault(axis, List.of(-1)).getFirst();
-    }
-
-    /** As "+W", "W+", "west is positive" or "pos = west". */
-    private static String signed(String sign, String word, String sides) {
-        return "(?<![\\p{L}\\d])%1$s(?:%3$s)|(?:%3$s)\\s*(?:=|is)?\\s*(?:%1$s(?!\\s*[\\p{L}\\d])|%2$s)|%2$s\\p{L}*\\s*=?\\s*(?:%3$s)"
-                .formatted(sign, word, sides);
-    }
-
-    /** Not a letter of "U.S.", "e.g." or "owner's". */
-    private static String word(String choices) {
-        return "(?<![[\\p{L}\\d]&&[^º]])(?<!\\p{L}[.'’])(?:deg|o(?=[nsew]\\b))?(?:" + choices
-                + ")(?![\\p{L}\\d]|\\.\\p{L})";
     }
 }

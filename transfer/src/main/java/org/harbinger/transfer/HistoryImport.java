@@ -16,6 +16,7 @@ import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.forecast.History;
 import org.harbinger.core.forecast.Sampling;
 import org.harbinger.wire.Model;
@@ -81,6 +82,7 @@ public final class HistoryImport {
     private final Map<Kind, Sample> samples = new LinkedHashMap<>();
     private final Meanings meanings;
     private long rows;
+    private long closedRows;
     private long readings;
     private long sensors;
 
@@ -101,6 +103,9 @@ public final class HistoryImport {
             }
             report.note(
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
+            if (closedRows > 0) {
+                report.note("%,d rows say that their sensor was out of service, and are no readings.", closedRows);
+            }
             if (readings > 0) {
                 contents.describeEnd(report);
             }
@@ -118,12 +123,12 @@ public final class HistoryImport {
         RowNumbers rowNumbers = new RowNumbers();
         Source.Contents contents = source.read(COLUMNS, List.of(), row -> {
             rowNumbers.add(row, source.idPrefix().length());
-            take(row.mayBeCut() && meanings.passesOver(row, row.lastPosition()) ? row.takenAsWhole() : row, spill);
+            take(row, spill);
         });
         if (!source.choices().columns().containsKey(Column.ID)) {
             rowNumbers.requireNone(contents);
         }
-        meanings.finish(contents.remarks());
+        meanings.finish(contents.prose());
         contents.describe(report);
         if (!options.times().zoneColumns().isEmpty()) {
             report.note(
@@ -142,7 +147,10 @@ public final class HistoryImport {
             row.requireSound();
             Names.requireId("id", row.text(Column.ID));
             long timeMillis = options.times().millisOf(row, meanings.zoneOf(row));
-            spill.add(row.text(Column.ID), row.line(), timeMillis, valueOf(row), meanings.of(row));
+            int meaning = meanings.of(row);
+            closedRows += meaning == Meanings.CLOSED ? 1 : 0;
+            double value = meaning == Meanings.CLOSED ? Double.NaN : valueOf(row);
+            spill.add(row.text(Column.ID), row.line(), timeMillis, value, meaning);
         } catch (Refusal why) {
             report.refuse(row, why);
         }
@@ -240,13 +248,14 @@ public final class HistoryImport {
     }
 
     private List<Model> fit(List<Series.Usable> batch, Map<Kind, Fitter> fitters) {
-        return batch.parallelStream()
-                .map(sensor -> Model.of(
-                        sensor.id(),
-                        Objects.requireNonNull(fitters.get(sensor.kind()))
-                                .fitSensor(Objects.requireNonNull(samples.get(sensor.kind()))
-                                        .sampling
-                                        .interpret(sensor.history()))))
-                .toList();
+        return batch.parallelStream().map(sensor -> fit(sensor, fitters)).toList();
+    }
+
+    /** A sensor that was last out of service keeps its habits, but what it read before says nothing of now. */
+    private Model fit(Series.Usable sensor, Map<Kind, Fitter> fitters) {
+        Sampling sampling = Objects.requireNonNull(samples.get(sensor.kind())).sampling;
+        byte[] model =
+                Objects.requireNonNull(fitters.get(sensor.kind())).fitSensor(sampling.interpret(sensor.history()));
+        return Model.of(sensor.id(), sensor.closed() ? Habits.alone(sensor.kind(), model) : model);
     }
 }

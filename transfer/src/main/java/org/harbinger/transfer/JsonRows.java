@@ -60,6 +60,7 @@ final class JsonRows {
     /** What holds for each of the current document's readings. */
     private Map<String, JsonNode> qualifiers = Map.of();
 
+    private Page page = new Page();
     private boolean inStations;
 
     JsonRows(WantedColumns wanted, Row.Sink rows, JsonIds ids, Paging paging) {
@@ -173,7 +174,7 @@ final class JsonRows {
             long likeRows = 0;
             while (parser.nextToken() != null) {
                 long line = parser.currentTokenLocation().getLineNr();
-                paging.beginDocument();
+                page = paging.beginPage();
                 qualifiers = stated.hasNext() ? stated.next() : Map.of();
                 ObjectNode own = Json.MAPPER.createObjectNode();
                 if (readLists(parser, own)) {
@@ -233,7 +234,7 @@ final class JsonRows {
                 parser,
                 () -> take(parser.currentTokenLocation().getLineNr(), parser.readValueAsTree()),
                 (name, value) -> {
-                    JsonEnvelope.note(name, value, paging);
+                    JsonEnvelope.note(name, value, page, false);
                     if (value.isArray()) {
                         long line = parser.currentTokenLocation().getLineNr();
                         value.valueStream().filter(this::isRow).forEach(_ -> rows.skip(Skipped.Why.OTHER_LIST, line));
@@ -278,6 +279,9 @@ final class JsonRows {
         boolean feature = record.has("geometry")
                 && !record.get("geometry").isString()
                 && (record.has("properties") || record.has("type"));
+        if (feature || inStations) {
+            page.noteStandardFormat();
+        }
         List<String> names = new ArrayList<>();
         List<JsonNode> values = new ArrayList<>();
         flatten("", feature ? record.path("properties") : record, names, values);
@@ -298,6 +302,11 @@ final class JsonRows {
         Refusal flaw = null;
         try {
             layout.readWanted(line, properties, cells);
+            if (feature
+                    && record.get("geometry").isObject()
+                    && wanted.required().contains(Column.LAT)) {
+                wanted.supplied(Column.POINT, "the feature's geometry");
+            }
             settleId(record, feature, layout, cells);
             if (feature) {
                 takeGeometry(record, cells);
@@ -337,15 +346,22 @@ final class JsonRows {
         if (wanted.isChosen(Column.ID) || !(feature || inStations)) {
             return;
         }
-        // A GIS leaves a layer's own "id" null, but a null station_id is an id that is missing.
-        ColumnName property = layout.nameOf(Column.ID);
-        boolean named = property != null && !Column.ID.isOwn(property.plain());
-        if (feature ? cells.containsKey(Column.ID) || named : Gbfs.hasId(record) || record.has("station_id")) {
+        if (feature ? cells.containsKey(Column.ID) : Gbfs.hasId(record) || record.has("station_id")) {
             ids.noteProper();
         } else if (!ids.allowStandIn()) {
             cells.remove(Column.ID);
             throw Refusal.invalid("id", "is missing from the property in which other records have it");
         } else if (feature && record.has("id")) {
+            // A GIS leaves a layer's own "id" null. But beside a null station_id, a number may only count the rows.
+            ColumnName property = layout.nameOf(Column.ID);
+            if (property != null
+                    && !Column.ID.isOwn(property.plain())
+                    && Numbers.isPlain(record.get("id").asString(""))) {
+                throw Refusal.invalid(
+                        "id",
+                        "is missing from " + property.text()
+                                + "; to use the features' own numbers, give --ignore-column " + property.text());
+            }
             supply(Column.ID, "the feature's id", record.get("id"), cells);
         }
     }
@@ -353,7 +369,6 @@ final class JsonRows {
     private void takeGeometry(JsonNode feature, Map<Column, String> cells) {
         JsonNode geometry = feature.path("geometry");
         if (geometry.isObject() && wanted.required().contains(Column.LAT)) {
-            wanted.supplied(Column.POINT, "the feature's geometry");
             Refusal.require(isPoint(geometry), "geometry", "is not a Point");
             put(Column.LON, geometry.path("coordinates").path(0), cells);
             put(Column.LAT, geometry.path("coordinates").path(1), cells);

@@ -22,6 +22,10 @@ import org.harbinger.transfer.Qualifiers.Says;
  * kind is known. For one thread.
  */
 final class Meanings {
+    /** The meaning of a row whose sensor was out of service. Feeds go on giving a value then, but it is no reading. */
+    static final int CLOSED = -1;
+
+    private static final Pattern CLOSED_STATUS = Pattern.compile("(?i)closed|(out.?of|not.?in).?service");
     private static final int MAX_MEANINGS = 10_000;
     private static final List<Double> COMMON_CODES =
             List.of(-999.0, -999.9, -9999.0, -99_999.0, -32_768.0, 32_767.0, 65_535.0);
@@ -68,7 +72,7 @@ final class Meanings {
     private final Map<Kind, Meaning> unitless = new HashMap<>();
 
     private final Map<Kind, Meaning> converted = new HashMap<>();
-    private Remarks remarks = new Remarks();
+    private Prose prose = new Prose();
 
     Meanings(Units units, Times times) {
         this.units = units;
@@ -102,21 +106,20 @@ final class Meanings {
         return zone;
     }
 
-    /** Whether the row's cell at {@code position} says nothing of its reading. */
-    boolean passesOver(Row row, int position) {
-        int index = row.layout().others().indexOf(position);
-        return index >= 0 && qualifiersOf(row).columns().stream().noneMatch(column -> column.index() == index);
-    }
-
     /** Ends the noting of rows, and refuses a conversion that applies to none of them. */
-    void finish(Remarks ofFile) {
-        remarks = ofFile;
+    void finish(Prose ofFile) {
+        prose = ofFile;
         units.requireEachUsed(all.stream().map(Meaning::unit).collect(Collectors.toSet()));
     }
 
-    /** The number of the row's meaning. */
+    /** The number of the row's meaning, or {@link #CLOSED}. */
     int of(Row row) {
         Qualifiers said = qualifiersOf(row);
+        for (Qualifier column : said.columns()) {
+            if (saysClosed(column, row.others().get(column.index()))) {
+                return CLOSED;
+            }
+        }
         List<String> unitTexts = new ArrayList<>();
         List<String> hints = new ArrayList<>();
         List<Statement> statements = new ArrayList<>();
@@ -125,7 +128,7 @@ final class Meanings {
             switch (column.says()) {
                 case UNIT -> unitTexts.add(Numbers.isBlank(text) ? "" : text);
                 case PERHAPS_UNIT -> hints.add(Units.isUnit(text) ? text : "");
-                case ZONE, PERHAPS_ZONE -> {}
+                case ZONE, PERHAPS_ZONE, IN_SERVICE, OUT_OF_SERVICE -> {}
                 case VALIDITY, QUANTITY -> {
                     if (column.says() == Says.QUANTITY) {
                         hints.add(text);
@@ -159,6 +162,15 @@ final class Meanings {
             byText.put(key, meaning);
         }
         return meaning.number;
+    }
+
+    private static boolean saysClosed(Qualifier column, String text) {
+        return switch (column.says()) {
+            case IN_SERVICE -> Boolean.FALSE.equals(Numbers.flag(column.name(), text));
+            case OUT_OF_SERVICE -> Boolean.TRUE.equals(Numbers.flag(column.name(), text));
+            case VALIDITY -> CLOSED_STATUS.matcher(text).matches();
+            default -> false;
+        };
     }
 
     /** The one unit of a row. A column may spell it in a way that is not known, beside one that is. */
@@ -224,7 +236,12 @@ final class Meanings {
         } else if (foreign) {
             converted.putIfAbsent(kind, meaning);
         } else if (meaning.unit.isEmpty() && !units.converts("") && unitless.putIfAbsent(kind, meaning) == null) {
-            remarks.requireNoOtherUnit(kind.name(), kind.unit());
+            String cure = "give --convert 1 if they are in " + kind.unit()
+                    + ", or else the factor, as in --convert 0.01; or put the unit in the header, as in value (cm)";
+            prose.requireSilentOn(Prose.Topic.PERCENT, "the unit of the values", cure);
+            if (kind.family() == Family.CONTINUOUS) {
+                prose.requireSilentOn(Prose.Topic.UNIT, "the unit of the values", cure);
+            }
         }
         Meaning bare = unitless.get(kind);
         Meaning other = converted.get(kind);

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Numbers {
     private static final Set<String> BLANKS =
             Set.of("", "-", "--", "–", "—", "?", "na", "n/a", "#n/a", "nan", "null", "none", "\\n");
+    private static final Set<String> PLACEHOLDERS =
+            Set.of("tba", "tbc", "tbd", "todo", "unknown", "missing", "pending");
     private static final Pattern PLAIN = Pattern.compile("[+-]?(\\d++[.]?\\d*+|[.]\\d++)([eE][+-]?\\d{1,3})?");
     private static final Pattern BRACKETED = Pattern.compile("\\((.*)\\)");
     private static final Pattern HEMISPHERE = Pattern.compile("([\\d.,]++)\\h*+°?\\h*+([NSEW]?)");
@@ -23,6 +25,15 @@ final class Numbers {
 
     static boolean isBlank(String text) {
         return text.length() <= 4 && BLANKS.contains(text.strip().toLowerCase(Locale.ROOT));
+    }
+
+    /** Whether a word stands in for a number that is not known yet. */
+    static boolean isPlaceholder(String text) {
+        return PLACEHOLDERS.contains(text.strip().toLowerCase(Locale.ROOT));
+    }
+
+    static boolean isPlain(String text) {
+        return PLAIN.matcher(text.strip().replace(',', '.')).matches();
     }
 
     /** Degrees never reach a thousand, so a comma can only be the decimal mark. */
@@ -74,14 +85,14 @@ final class Numbers {
     }
 
     /** Null for a blank. */
-    static @Nullable Boolean flag(Column column, String text) {
+    static @Nullable Boolean flag(String name, String text) {
         if (isBlank(text)) {
             return null;
         }
         return switch (text.strip().toLowerCase(Locale.ROOT)) {
-            case "true", "yes", "y", "1", "wahr", "vrai", "verdadero" -> true;
-            case "false", "no", "n", "0", "falsch", "faux", "falso" -> false;
-            default -> throw Refusal.invalid(column.key(), "must be true or false");
+            case "true", "t", "yes", "y", "1", "wahr", "vrai", "verdadero" -> true;
+            case "false", "f", "no", "n", "0", "falsch", "faux", "falso" -> false;
+            default -> throw Refusal.invalid(name, "must be true or false");
         };
     }
 

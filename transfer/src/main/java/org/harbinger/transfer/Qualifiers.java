@@ -29,6 +29,9 @@ record Qualifiers(List<Qualifier> columns, String unit, String hint, String rema
             + " hourly daily corrected calibrated adjusted provisional final measured observed latest last current"
             + " water river gauge value reading level stage height pm pm1 pm2.5 pm25 pm10 no2 o3 so2 co co2");
 
+    private static final Set<String> IN_SERVICE = words("isinstalled inservice isinservice");
+    private static final Set<String> OUT_OF_SERVICE = words("outofservice isoutofservice closed isclosed");
+
     private static final Set<String> OF_CLOCKS = words("tz timezone zeitzone tijdzone fuseau utc gmt");
 
     private static final Pattern INTERVAL = Pattern.compile("(?i)\\b\\d++[ -]?(min(ute)?s?|h(ou)?rs?|h|days?)\\b");
@@ -45,6 +48,9 @@ record Qualifiers(List<Qualifier> columns, String unit, String hint, String rema
         /** A bare {@code zone} or {@code offset}, which may be a tariff's or a gauge's. */
         PERHAPS_ZONE(""),
         ZONE("tz timezone zone offset zeitzone tijdzone fuseau horaire"),
+        /** A flag such as GBFS's {@code is_renting}, which is false while the sensor is out of service. */
+        IN_SERVICE(""),
+        OUT_OF_SERVICE(""),
         VALIDITY("valid invalid validity validation validated verification quality qc qa qaqc flag flags flagged status"
                 + " qualifier qualifiers qualification error fault suspect outlier"),
         QUANTITY("parameter param quantity variable pollutant species measure measurand metric phenomenon property"
@@ -121,6 +127,12 @@ record Qualifiers(List<Qualifier> columns, String unit, String hint, String rema
 
     private static @Nullable Says whatIsSaid(ColumnName name, List<String> valueWords) {
         List<String> words = name.words();
+        // In GBFS, is_returning is about the free docks, and is_renting about the bikes.
+        String ofGbfs = valueWords.contains("docks") ? "isreturning" : "isrenting";
+        String plain = name.unwrapped().plain();
+        if (plain.equals(ofGbfs) || IN_SERVICE.contains(plain) || OUT_OF_SERVICE.contains(plain)) {
+            return OUT_OF_SERVICE.contains(plain) ? Says.OUT_OF_SERVICE : Says.IN_SERVICE;
+        }
         boolean ofValue = words.size() > valueWords.size()
                 && !valueWords.isEmpty()
                 && words.subList(0, valueWords.size()).equals(valueWords);

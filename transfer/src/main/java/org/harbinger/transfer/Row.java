@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param others the text of {@link Layout#others}
  * @param pointMayGroup whether the file comes from a locale that writes a thousand as 1.000
  * @param open whether the file ends in the last cell, so that more of it may be missing
- * @param flaw why the record as a whole cannot be used, if so. That of an open row is only that it may be cut short.
+ * @param flaw why the record as a whole cannot be used, if so.
  */
 record Row(
         long line,
@@ -53,15 +53,6 @@ record Row(
         Map<Column, String> prefixed = new EnumMap<>(cells);
         prefixed.put(Column.ID, prefix + text(Column.ID));
         return new Row(line, prefixed, layout, others, pointMayGroup, open, flaw);
-    }
-
-    /** Whether it would be sound if its last cell were known to be whole, or not to matter. */
-    boolean mayBeCut() {
-        return open && flaw != null;
-    }
-
-    Row takenAsWhole() {
-        return new Row(line, cells, layout, others, pointMayGroup, open, null);
     }
 
     /** The place in the layout of an open row's last cell. */

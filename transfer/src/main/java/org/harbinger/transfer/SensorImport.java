@@ -29,6 +29,7 @@ public final class SensorImport {
      * @param allowReplace whether the file may take over the ids of sensors that seem to be others
      * @param attributes the other columns to keep; null for all
      * @param allowedIds true ids that seem to be something else, such as NA or //a
+     * @param positive NE, NW, SE or SW, for the hemispheres of positive coordinates; null to go by the file
      */
     public record Options(
             @Nullable String kind,
@@ -38,7 +39,8 @@ public final class SensorImport {
             Swapped swapped,
             boolean dryRun,
             @Nullable List<String> attributes,
-            List<String> allowedIds) {
+            List<String> allowedIds,
+            @Nullable String positive) {
         public Options(
                 @Nullable String kind,
                 @Nullable String gateway,
@@ -47,7 +49,7 @@ public final class SensorImport {
                 Swapped swapped,
                 boolean dryRun,
                 @Nullable List<String> attributes) {
-            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, attributes, List.of());
+            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, attributes, List.of(), null);
         }
 
         public Options(
@@ -57,7 +59,7 @@ public final class SensorImport {
                 boolean allowReplace,
                 Swapped swapped,
                 boolean dryRun) {
-            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, null, List.of());
+            this(kind, gateway, allowOrigin, allowReplace, swapped, dryRun, null, List.of(), null);
         }
     }
 
@@ -83,21 +85,19 @@ public final class SensorImport {
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
     private final ExtraColumns extras;
     private final Arrivals arrivals = new Arrivals();
-    private final Hemispheres sides = new Hemispheres();
+    private final Hemispheres sides;
     private final Crowd crowd = new Crowd();
     private final List<String> firstSwapped = new ArrayList<>();
     private long swapped;
     private long rows;
     private long copies;
 
-    /** Whether the file's last row may be taken though it {@link Row#mayBeCut}. The first pass settles it. */
-    private boolean cutIsHarmless;
-
     public SensorImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress) {
         this.registry = registry;
         this.options = options;
         this.report = report;
         this.progress = progress;
+        this.sides = new Hemispheres(options.positive());
         this.extras = new ExtraColumns(options.attributes());
     }
 
@@ -110,7 +110,7 @@ public final class SensorImport {
         }
         try (Pipeline pipeline = new Pipeline()) {
             source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
-                take(judged(row), source.idPrefix(), commented);
+                take(row, source.idPrefix(), commented);
                 if (batch.size() == Operator.BATCH_ROWS) {
                     send(pipeline);
                 }
@@ -146,9 +146,8 @@ public final class SensorImport {
         List<SensorDraft> sample = new ArrayList<>();
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
             progress.at("Checking", ++rows, 0);
-            cutIsHarmless |= row.mayBeCut() && isHarmless(row.takenAsWhole());
             try {
-                SensorDraft draft = Drafts.of(judged(row), sides, null, options);
+                SensorDraft draft = Drafts.of(row, sides, null, options);
                 arrivals.add(draft.kind(), draft.lat(), draft.lon());
                 commented.note(row, draft);
                 crowd.add(draft.lat(), draft.lon());
@@ -162,32 +161,13 @@ public final class SensorImport {
                 // The second pass reports it.
             }
         });
-        sides.requireSettled(contents.sides());
+        sides.requireSettled(contents.prose());
         commented.settle(registry);
         if (!options.allowReplace()) {
             Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
         }
         extras.requireChosen(contents);
         return contents;
-    }
-
-    private Row judged(Row row) {
-        return row.mayBeCut() && cutIsHarmless ? row.takenAsWhole() : row;
-    }
-
-    /** A cut does no harm in a cell that is not used, or in a row that changes nothing. */
-    private boolean isHarmless(Row row) {
-        if (extras.passesOver(row, row.lastPosition()) && !Hemispheres.mayBeSide(row, row.lastPosition())) {
-            return true;
-        }
-        SensorDraft draft;
-        try {
-            draft = Drafts.of(row, new Hemispheres(), new ExtraColumns(options.attributes()).of(row), options);
-        } catch (Refusal | BadFile _) {
-            return false;
-        }
-        return registry.find(List.of(draft.id())).values().stream()
-                .anyMatch(sensor -> draft.couldBe(sensor) && draft.over(sensor).equals(sensor));
     }
 
     private SensorDraft asItWillBeSent(SensorDraft draft) {
@@ -201,7 +181,7 @@ public final class SensorImport {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
             Drafts.requireId(row, idPrefix, options.allowedIds());
             commented.requireUncommented(placed.draft);
-            if (row.open()) {
+            if (row.open() && !options.allowReplace()) {
                 registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
             }
         } catch (Refusal why) {

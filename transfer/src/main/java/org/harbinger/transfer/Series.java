@@ -21,8 +21,8 @@ final class Series {
     /** The numbers of the rows' {@link Meanings}. */
     private final IntArrayList meanings = new IntArrayList();
 
-    /** The readings fit to learn from, and the line of the first. */
-    record Usable(String id, Kind kind, long line, int readings, long spanMillis, History history) {}
+    /** The readings fit to learn from, the line of the first, and whether the latest row says that it is out of service. */
+    record Usable(String id, Kind kind, long line, int readings, long spanMillis, History history, boolean closed) {}
 
     void add(long line, long timeMillis, double value, int meaning) {
         meanings.add(meaning);
@@ -33,15 +33,15 @@ final class Series {
 
     void refuseAll(String id, String cause, ImportReport report) {
         for (int row = 0; row < lines.size(); row++) {
-            if (!Double.isNaN(values.getDouble(row))) {
+            if (!Double.isNaN(values.getDouble(row)) || meanings.getInt(row) == Meanings.CLOSED) {
                 report.refuse(lines.getLong(row), id, cause, "");
             }
         }
     }
 
     /**
-     * Puts the rows in time order and in the kind's unit, without repeats. A blank, a fault code or a time with two
-     * values starts a gap. Empty if no reading is left.
+     * Puts the rows in time order and in the kind's unit, without repeats. A blank, a fault code, a closure or a time
+     * with two values starts a gap. Empty if no reading is left.
      */
     Optional<Usable> clean(Sensor sensor, Kind kind, Meanings judge, ImportReport report) {
         double[] readings = readings(sensor, kind, judge, report);
@@ -51,9 +51,11 @@ final class Series {
         DoubleArrayList keptValues = new DoubleArrayList(order.length);
         int count = 0;
         long lastMillis = 0;
+        long closedMillis = -1;
         for (int from = 0, to = 0; from < order.length; from = to) {
             long timeMillis = timesMillis.getLong(order[from]);
             while (to < order.length && timesMillis.getLong(order[to]) == timeMillis) {
+                closedMillis = meanings.getInt(order[to]) == Meanings.CLOSED ? timeMillis : closedMillis;
                 to++;
             }
             double value = to == from + 1
@@ -72,8 +74,14 @@ final class Series {
             return Optional.empty();
         }
         History history = History.ofSamples(keptMillis.toLongArray(), keptValues.toDoubleArray());
-        return Optional.of(
-                new Usable(sensor.id(), kind, lines.getLong(0), count, lastMillis - keptMillis.getLong(0), history));
+        return Optional.of(new Usable(
+                sensor.id(),
+                kind,
+                lines.getLong(0),
+                count,
+                lastMillis - keptMillis.getLong(0),
+                history,
+                closedMillis >= lastMillis));
     }
 
     /** Each row's reading, or NaN. */

@@ -7,7 +7,7 @@ import java.util.Map;
 final class Skipped {
     enum Why {
         FILTER("--where left out %,d rows, the first on line %d."),
-        COMMENT("Skipped %,d lines that start with #, the first on line %d. Put an id that starts so in quotes."),
+        COMMENT("Skipped %,d comment lines, the first on line %d. --comment none takes them as rows."),
         JSON_COMMENT("Skipped %,d comments, the first on line %d."),
         OTHER_LIST("Skipped %,d records in lists other than features, stations, sensors and data, from line %d."),
         TITLE("Skipped %,d lines above the header, the first on line %d."),
@@ -34,7 +34,7 @@ final class Skipped {
             return new BadFile("--where leaves out every row; its values must be spelt as in the file");
         }
         return new BadFile("the file has no rows"
-                + (counts.containsKey(Why.COMMENT) ? " but comments; put an id that starts with # in quotes" : ""));
+                + (counts.containsKey(Why.COMMENT) ? " but comments; if they are rows, give --comment none" : ""));
     }
 
     void describe(ImportReport report) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file to import.
@@ -27,13 +28,42 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      * @param where by column, the values of which a row must have one
      * @param ignored columns to treat as absent
      * @param allowPartial whether a file may be one page of several
+     * @param expectedRows how many rows it must have, if that is known
      */
     public record Choices(
-            Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored, boolean allowPartial) {
+            Map<Column, String> columns,
+            Map<String, Set<String>> where,
+            List<String> ignored,
+            boolean allowPartial,
+            @Nullable Long expectedRows,
+            Dialect dialect) {
         public static final Choices NONE = new Choices(Map.of(), Map.of(), List.of());
 
         public Choices(Map<Column, String> columns, Map<String, Set<String>> where, List<String> ignored) {
-            this(columns, where, ignored, false);
+            this(columns, where, ignored, false, null, Dialect.USUAL);
+        }
+    }
+
+    /**
+     * How a CSV file departs from RFC 4180.
+     *
+     * @param comments what comment lines start with, or just {@code none}; empty if the operator has not said
+     * @param titleLines how many lines at the top are neither header nor rows
+     * @param allowRagged whether to take rows that seem not to line up with the header
+     */
+    public record Dialect(List<String> comments, int titleLines, boolean allowRagged) {
+        public static final Dialect USUAL = new Dialect(List.of(), 0, false);
+
+        boolean hashStartsComment() {
+            return comments.isEmpty() || comments.contains("#");
+        }
+
+        /** Whether a line starts with one of the operator's marks. The CSV library finds an unquoted # itself. */
+        boolean isOtherComment(String start) {
+            return comments.stream()
+                    .anyMatch(mark -> !mark.equals("none")
+                            && !(mark.equals("#") && start.startsWith("#"))
+                            && start.stripLeading().startsWith(mark));
         }
     }
 
@@ -44,8 +74,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
      * @param others the names of the columns that held no field
      * @param openLine that of the {@link Row#open} row; 0 if there is none
      */
-    record Contents(
-            String used, List<String> others, Skipped skipped, Remarks remarks, SideRemarks sides, long openLine) {
+    record Contents(String used, List<String> others, Skipped skipped, Prose prose, long openLine) {
         void describe(ImportReport report) {
             if (!used.isEmpty()) {
                 report.note("Columns: %s.", CellText.printable(used, 400));
@@ -67,8 +96,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         private final Consumer<Row> rows;
         private final Skipped skipped = new Skipped();
         private final Paging paging;
-        private final Remarks remarks = new Remarks();
-        private final SideRemarks sides = new SideRemarks();
+        private final Prose prose = new Prose();
         private long taken;
         private long openLine;
 
@@ -94,9 +122,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
 
         @Override
         public void remark(long line, String remark) {
-            paging.note(remark);
-            remarks.note(line, remark);
-            sides.note(line, remark);
+            prose.note(line, remark);
         }
     }
 
@@ -106,17 +132,20 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
         try {
             String head = head();
             Meter meter = pass(wanted, head, new Paging(false), rows);
-            if (!choices.allowPartial) {
+            if (choices.expectedRows != null || !choices.allowPartial) {
                 Meter counted = meter.paging.isJoined() ? pass(wanted, head, new Paging(true), _ -> {}) : meter;
-                counted.paging.requireWhole();
+                if (choices.expectedRows != null) {
+                    counted.paging.requireRows(choices.expectedRows);
+                } else {
+                    counted.paging.requireWhole(meter.prose);
+                }
             }
             wanted.requireAll();
             if (meter.taken == 0) {
                 throw meter.skipped.nothingLeft();
             }
             wanted.requireFiltersMet();
-            return new Contents(
-                    wanted.describeUsed(), wanted.others(), meter.skipped, meter.remarks, meter.sides, meter.openLine);
+            return new Contents(wanted.describeUsed(), wanted.others(), meter.skipped, meter.prose, meter.openLine);
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
@@ -129,7 +158,7 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
                 JsonIds ids = new JsonIds(() -> hasProperId(wanted.required(), head));
                 new JsonRows(wanted, meter, ids, paging).read(head, text, this);
             } else {
-                new CsvRows(wanted, meter, paging, head).read(text);
+                new CsvRows(wanted, meter, paging, choices.dialect, head).read(text);
             }
             return meter;
         }

@@ -20,22 +20,17 @@ final class Text extends Reader {
     static final int MAX_ROW_CHARS = 8 << 20;
     static final int USUAL_GZIP_RATIO = 8;
 
-    /** A smaller file fits one packet and one block of a disk, so a transfer or a write leaves all of it or none. */
-    private static final int LEAST_BREAKABLE_BYTES = 1024;
-
     /** Zip, old Office, xz and zstd. */
     private static final List<String> OTHER_ARCHIVES = List.of("PK\3", "\320\317\21", "\3757zX", "(\265/\375");
 
     private final Reader decoded;
     private final String encoding;
     private final boolean zipped;
-    private final long bytes;
     private long rowChars;
     private char last;
 
-    private Text(Reader decoded, String encoding, boolean zipped, long bytes) {
+    private Text(Reader decoded, String encoding, boolean zipped) {
         this.zipped = zipped;
-        this.bytes = bytes;
         this.decoded = decoded;
         this.encoding = encoding;
     }
@@ -53,8 +48,7 @@ final class Text extends Reader {
                     .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                     .get();
             Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : source.encoding();
-            return new Text(
-                    new InputStreamReader(bytes, charset.newDecoder()), charset.name(), zipped, Files.size(file));
+            return new Text(new InputStreamReader(bytes, charset.newDecoder()), charset.name(), zipped);
         } catch (IOException e) {
             raw.close();
             throw asDamage(e, zipped);
@@ -81,11 +75,6 @@ final class Text extends Reader {
     /** Whether what has been read ends with a line break or a quote, as a cell that is cut short does not. */
     boolean endsCell() {
         return last == '\n' || last == '\r' || last == '"';
-    }
-
-    /** Whether a download or a full disk could have cut the file unnoticed. A gzipped one ends in its checksum. */
-    boolean mayHaveBrokenOff() {
-        return !zipped && bytes >= LEAST_BREAKABLE_BYTES;
     }
 
     void endRow() {

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 
 /** Tells whether two spellings are one unit, and converts values as the operator asks. It never converts unasked. */
@@ -57,15 +56,9 @@ public final class Units {
     private static final Pattern SPACED_PER_CUBIC_METER = Pattern.compile("\\s++m\\^?[-−]3\\b");
     private static final Pattern PER_CUBIC_METER_IN_PROSE = Pattern.compile(
             "(?i)(?<=g|gram|grams)(?:[ ·⋅*]m\\^?[-−]3|(?: ?/ ?| per )(?:m\\^?3|cubic met(?:er|re)))\\b");
-    private static final Pattern AFTER_DEGREES =
-            Pattern.compile("(?i)(?<=°|\\bdeg|\\bdegree|\\bdegrees)\\.?[ _](?=(?:[cfk]|celsius|fahrenheit|kelvin)\\b)");
-    private static final Pattern BEFORE_DATUM = Pattern.compile(
-            "(?i)(?<=\\b(?:[cdm]?m|ft|feet))[-+/]?(?=(?:" + DATUM + "|navd|ngvd|msl|mllw|pnp)\\d*+\\b)(?-i:(?![a-z]))");
     private static final Pattern RUN_TOGETHER = Pattern.compile("(?<=level|stage|height|depth|value)(?=[cm]m\\b|ft\\b)"
             + "|(?<=\\b(?:[cm]m|ft))(?=\\d{4}\\b)|\\bper (?=gauge|station|site|sensor)");
     private static final Pattern MAY_BE_A_WORD = Pattern.compile("(?i)in|c|f|k|m");
-    private static final Pattern PARTS_PER = Pattern.compile("(?i)\\bparts[ -]per[ -]([bm])illion\\b");
-    private static final Pattern PER_MOLE = Pattern.compile("(?<=mol)[ ·⋅]mol\\^?[-−]1\\b");
     private static final Pattern BETWEEN_WORDS = Pattern.compile("[\\s,;:_()\\[\\]]++");
 
     /** Decimal, so that 341 cm is exactly 3.41 m. */
@@ -108,23 +101,6 @@ public final class Units {
         return OTHERS.contains(unit)
                 || TEMPERATURES.containsKey(unit)
                 || FAMILIES.stream().anyMatch(family -> family.containsKey(unit));
-    }
-
-    /** The text with each unit as one word: "mg m-3" and "deg F" are joined, and "ft-NAVD88" is split. */
-    static String asWords(String text) {
-        String plain = Normalizer.normalize(text.replace('º', '°'), Normalizer.Form.NFKC);
-        String fractions = PER_MOLE.matcher(plain).replaceAll("/mol");
-        String joined = PER_CUBIC_METER_IN_PROSE
-                .matcher(PARTS_PER.matcher(fractions).replaceAll("pp$1"))
-                .replaceAll("/m3");
-        return BEFORE_DATUM
-                .matcher(AFTER_DEGREES.matcher(joined).replaceAll(""))
-                .replaceAll(" ");
-    }
-
-    /** Whether two canonical units are of a concentration, which in a gas may go by mass or by volume. */
-    static boolean areConcentrations(String one, String other) {
-        return Stream.of(one, other).allMatch(unit -> unit.matches("pp[mb]|[mun]g/m3"));
     }
 
     /** Whether a unit's spelling, among other words, is as likely to be one of them. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
 
 /** An operator's desk: one scratch file and a registry. */
 final class Desk {
@@ -26,6 +27,11 @@ final class Desk {
     final Map<String, Set<String>> where = new HashMap<>();
     final List<String> ignored = new ArrayList<>();
     boolean allowPartial;
+
+    @Nullable
+    Long expectedRows;
+
+    Source.Dialect dialect = Source.Dialect.USUAL;
     String idPrefix = "";
     Charset encoding = StandardCharsets.UTF_8;
     SensorImport.Options options =
@@ -83,7 +89,7 @@ final class Desk {
         return new Source(
                 Files.write(file, bytes),
                 encoding,
-                new Source.Choices(columns, where, ignored, allowPartial),
+                new Source.Choices(columns, where, ignored, allowPartial, expectedRows, dialect),
                 idPrefix);
     }
 }

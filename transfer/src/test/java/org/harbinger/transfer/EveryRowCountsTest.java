@@ -16,12 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each row of a file is taken as it is meant, refused, or skipped by name. In the tables, ~ ends a line and ' is ". */
 class EveryRowCountsTest {
-    private static final String ROW = "{'id':'a','lat':1,'lon':2}";
-
     private final Desk desk;
 
     EveryRowCountsTest(@TempDir Path folder) {
@@ -34,12 +31,11 @@ class EveryRowCountsTest {
         id,lat,lon,~a,1,2~b,1,2~                                   | a b | 0 | 2 created
         id,name,lat,lon,~a,A,1,2~b,B,1,2~c,High St, 14,1,2~        | a b | 1 | more cells
         id,lat,lon~a,48.85,2.35~b,48.9,2.4                         | a b | 0 | 2 created
-        id,lat,lon~a,48.8512,2.3511~b,48.8623,2                    | a   | 1 | cut short
         id,lat,lon~a,48.8512,2.3511~b,48.8623,2~                   | a b | 0 | 2 created
         id,lat,lon,name~a,1,2,A~id,lat,lon~b,1,2~c,1~              | a b | 1 | fewer cells
         `#id,lat,lon~a,1,2~#id,lon,lat~b,2,1`                      | a b | 0 | 2 created
-        `#,id,lat,lon~1,a,1,2~# done`                              | a   | 0 | Skipped 1 lines that start with #
-        `# id,lon,lat~id,lat,lon~a,1,2~  #b,1,2~#id,lat,lon~c,1,2` | a c | 0 | Skipped 3 lines that start with #
+        `#,id,lat,lon~1,a,1,2~# done`                              | a   | 0 | Skipped 1 comment lines
+        `# id,lon,lat~id,lat,lon~a,1,2~  # b,1,2~#id,lat,lon~c,1,2` | a c | 0 | Skipped 3 comment lines
         `id,lat,lon~'#7',1,2~'# gone, for now',,`                  | #7  | 0 | the first on line 3
         Docks, as of January 5, 2026~id,lat,lon~a,1,2              | a   | 0 | Skipped 1 lines above the header
         x;48,85;2,35~id,lat,lon~a,1,2                              | a   | 1 | above the header on line 2
@@ -52,14 +48,16 @@ class EveryRowCountsTest {
         {'stations':[{'id':2,'lat':1,'lon':2},{'id':3,'station_id':'2','lat':1,'lon':3}]} | 2 | 1 | id is missing
         id,name,lat,lon,n~a,A,48.851,2.351,9~b,48.862,2.362,15,~    | a   | 1 | in the next column
         id,name,lat,lon,n~a,A, 14,48.851,2.351,~b,B, 9,48.862,2.362,~c,C,48.873,2.373,,~ | c | 2 | in the next column
-        id,lat,lon,height~a,52,4.895,1.250~b,52.0,4.895,1.250~      | b   | 1 | with decimals
+        id,lat,lon,height~a,52,4.895,1.250~b,52.0,4.895,1.250~      | a b | 0 | 2 created
         id,lat,lon,height~a,48.851,2.351,35.125~b,48,2.362,36.125~  | a b | 0 | 2 created
         id,lat,lon~a,1,2~//b,1,2~-- c,1,2~;d,1,2~% e,1,2~           | a   | 4 | commented out
-        id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 0 | Skipped 1 lines
-        `lat,lon,id~1,2,a~#1,3,b~`                                 | a   | 0 | Skipped 1 lines
-        `name,id,lat,lon~A,a,1,2~#checked 5 May, all 3~##B,b,1,3~#x,'y'z,'~` | a | 0 | Skipped 3 lines
+        id,lat,lon~a,1,2~\u00a0#b,1,2~                              | a   | 1 | may be a comment or a row
+        `lat,lon,id~1,2,a~#1,3,b~`                                 | a   | 0 | Skipped 1 comment lines
+        `name,id,lat,lon~A,a,1,2~#checked 5 May, all 3~##B,b,1,3~#x,'y'z,'~` | a | 0 | Skipped 3 comment lines
         id,lat,lon~a,1,2~new,to come,not surveyed~                  | a   | 1 | words where numbers belong
-        id,lat,lon~a,1,2~new,tbd,unknown~sensor,TBC,TBC~b,1,3~      | a b | 2 | words where numbers belong
+        id,lat,lon~a,1,2~new,tbd,unknown~sensor,TBC,TBC~b,1,3~      | a b | 2 | is not a number
+        id,lat,lon~a,1,2~Nr,Länge,Breite~b,2,1~                     | a   | 2 | below a line of words
+        id,lat,lon~a,1,2~id,y,x~b,1,2                               | a   | 2 | below a line of words
         id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,~ | a | 2 | words where numbers belong
         id,lat,lon~a,1,2~Source,City council,Open licence~Updated,2026-12-01,08:00~Docks,1,~ | a | 3 | below a line of words
         id,lat,lon~a,1,2~Nr,Länge,Breite~b,.2,.1~                   | a   | 2 | below a line of words
@@ -68,7 +66,7 @@ class EveryRowCountsTest {
         id,lat,lon~a,48.851,2.351~z,48,81,~b,48.862,2.362,~c,48.873,2.373~d,48.884,2.384~e,48.895,2.395~ | a b c d e | 1 | more cells
         Exported,2026-12-01,08:00~id,lat,lon~a,1,2~                 | a   | 0 | Skipped 1 lines above
         id,lat,lon,name,,~a,1,2,A,,~b,1,3,B~c,1,4,C,,~              | a b c | 0 | 3 created
-        id,name,lat,lon,~a,A,1,2,~b,1,3,~c,C,1,4,~d,D,1,5           | a c | 2 | fewer cells
+        id,name,lat,lon,~a,A,1,2,~b,1,3,~c,C,1,4,~d,D,1,5           | a c d | 1 | fewer cells
         id,name,lat,lon,~b,1,3,15~a,A,1,2,20~c,C,1,4,9~             | a c | 1 | fewer cells
         id,lat,lon~a,1,2,~b,1,3~c,1,4~                              | a b c | 0 | 3 created
         id,lat,lon,name~a,1,2,A~b,1,3,,~c,1,4,C~                    | a c | 1 | more cells
@@ -87,14 +85,6 @@ class EveryRowCountsTest {
         assertThat(desk.registry.sensors).as(report.summary()).containsOnlyKeys(ids.split(" "));
         assertThat(report.refused()).as(report.summary()).isEqualTo(refused);
         assertThat(report.summary()).contains(said);
-    }
-
-    @Test
-    void aLastCellThatIsShorterThanInAnyOfManyRowsIsCutShort() throws IOException {
-        String rows = IntStream.range(10, 40)
-                .mapToObj(n -> "s" + n + ",1,2," + n + "~")
-                .collect(Collectors.joining());
-        assertThat(load("id,lat,lon,capacity~" + rows + "z,1,2,3").summary()).contains("30 created", "cut short");
     }
 
     @Test
@@ -117,168 +107,6 @@ class EveryRowCountsTest {
             assertThat(desk.sensor("a")).as(file.substring(0, length)).isEqualTo(whole);
         }
         assertThat(load(file.substring(0, file.length() - 1) + "~").summary()).contains("1 updated");
-    }
-
-    /** These bytes are also a whole file that lacks its last line break. */
-    @Test
-    @ExpectedToFail
-    void aNewSensorWhoseLastCellIsCutToAUsualOneIsRefused() throws IOException {
-        assertThat(load("id,lat,lon,capacity~a,1,2,8~b,1,3,3").refused()).isOne();
-    }
-
-    @Test
-    void pagesThatOverlapDoNotAddUpToTheirTotal() {
-        String b = "{'id':'b','lat':1,'lon':3}";
-        assertThatThrownBy(() -> load("{'total':3,'data':[" + ROW + "," + b + "]}~{'total':3,'data':[" + b + "]}"))
-                .hasMessageContaining("--allow-partial");
-    }
-
-    /** A capital stands for a record, and X for that of A as it was a moment later. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-        {'total':4,'data':[A,B]}~{'total':4,'data':[B,A]}                 | 2 of 4 records
-        {'total':4,'data':[A,B]}~{'total':4,'data':[C,X]}                 | 3 of 4 records
-        {'data':[A,B],'count':4}~{'data':[B,C],'count':4}                 | 3 of 4 records
-        {'total':3,'data':[A,B]}~{'error':'too many requests'}            | 2 of 3 records
-        {'total':3,'data':[A,B,C]}~{'total':2,'data':[{'id':'d'}]}        | 1 of 2 records
-        {'pages':2,'data':[A,B]}~{'pages':2,'data':[B,X]}                 | 1 of 2 pages
-        {'page':1,'pages':2,'data':[A]}~{'page':1,'pages':2,'data':[B]}   | 1 of 2 pages
-        {'totalSize':4096,'done':true,'data':[A]}                         | 1 of 4096 records
-        {'total_size':4096,'next_page_token':null,'data':[A]}             | 1 of 4096 records
-        {'totalSize':5000,'offset':0,'data':[A]}                          | 1 of 5000 records
-        {'total':3,'next':'a2','data':[A,B]}~{'total':2,'next':'b2','data':[C]} | a listing of 2 records
-        {'total':3,'next':'a2','data':[A,B]}~{'total':3,'next':'b2','data':[C,{'id':'d'}]} | a listing of 3 records
-        {'total':3,'data':[A,B]}~{'total':2,'data':[C]}~{'total':2,'data':[{'id':'d'}]} | a listing of 3 records
-        {'page':1,'pages':3,'data':[A]}~{'page':3,'pages':3,'data':[B]}~{'page':4,'pages':3,'data':[]} | 2 of 3 pages
-        {'pages':2,'data':[A]}~{'pages':2,'data':[]}                      | 1 of 2 pages
-        {'page':1,'has_more':true,'data':[A]}~{'page':3,'has_more':false,'data':[B]} | lack page 2
-        {'page':1,'has_more':true,'data':[A]}~{'page':1,'has_more':false,'data':[B]} | lack page 2
-        {'page':1,'pages':2,'data':[A]}~{'page':1,'pages':2,'data':[B]}~{'page':2,'pages':2,'data':[C]} | lack page 2
-        {'offset':0,'limit':1,'data':[A]}~{'offset':2,'limit':1,'data':[B]} | at offset 1
-        {'count':3,'data':[A,B]}~{'count':2,'data':[C]}~{'count':2,'data':[{'id':'d'}]} | a listing of 3 records
-        {'next':'?page=2','data':[A]}~{'next':null,'previous':'?page=2','data':[B]} | lack page 2
-        {'page':0,'pages':2,'data':[A]}~{'page':2,'pages':2,'data':[]}    | 1 of 2 pages
-        {'page':1,'data':[A]}~{'page':2,'data':[B]}~{'page':2,'data':[C]} | lack page 1
-        {'total':2,'page':1,'pages':2,'data':[A]}~{'total':2,'page':1,'pages':2,'data':[B]} | one of 2 listings
-        {'total':2,'offset':0,'limit':1,'data':[A]}~{'total':2,'offset':0,'limit':1,'data':[B]} | one of 2 listings
-        {'total':2,'next':'a?page=2','data':[A]}~{'total':2,'next':'b?page=2','data':[B]} | one of 2 listings
-        {'has_more':true,'next':'a2','data':[A]}~{'truncated':false,'next':'a3','data':[B]} | has next
-        {'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}~{'total':3,'data':[{'id':'e'},{'id':'f'}]} | a listing of 3 records
-        {'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}~{'data':[{'id':'e'}]} | a listing of 3 records
-        {'has_more':null,'next':'a2','data':[A]}                          | has next
-        {'total_size':9,'data':[A]}                                       | 1 of 9 records
-        {'page':1,'last_page':1,'next_page':2,'data':[A]}                 | next_page
-        Rows 1-2 of 3~id,lat,lon~a,1,2~b,1,3~# Rows 3-3 of 3~id,lat,lon~b,1,3~ | 2 of 3 records
-        id,lat,lon~a,1,2~b,1,3~Showing 1 - 2 of 3~                        | 2 of 3 records
-        """)
-    void onlyDifferentRecordsMakeUpAListing(String file, String cause) {
-        assertThatThrownBy(() -> load(withRecords(file))).hasMessageContainingAll(cause, "--allow-partial");
-        assertThat(desk.registry.sensors).isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "{'total':3,'data':[A,B]}~{'total':3,'data':[B,C]}",
-                "{'total':3,'data':[A]}~{'total':3,'data':[A,B,C]}",
-                "{'total':2,'data':[A,B]}~{'total':3,'data':[A,B,C]}",
-                "{'total':4,'data':[A,B,C,A]}",
-                "{'page':1,'next':'a2','data':[A]}~{'page':2,'next':'a3','data':[B,C]}~{'data':[]}",
-                "{'total':2,'next':'a2','data':[A]}~{'next':'a3','data':[B,C]}~{'data':[]}",
-                "{'next':'?page=2','data':[A]}~{'next':'?page=3','data':[B]}~{'previous':'?page=2','data':[C]}",
-                "{'total':2,'next':'a2','data':[A]}~{'total':3,'next':null,'data':[B,C]}",
-                "{'total':3,'next':'a2','data':[A,B]}~{'next':'a3','data':[C]}",
-                "{'total':2,'data':[A]}~{'total':2,'data':[B]}~{'total':1,'data':[C]}",
-                "{'page':1,'pages':2,'data':[A,B]}~{'page':2,'pages':2,'data':[C]}~{'page':3,'pages':2,'data':[]}",
-                "{'page':0,'pages':2,'data':[A,B]}~{'page':1,'pages':2,'data':[C]}~{'page':2,'pages':2,'data':[]}",
-                "{'page':1,'pages':3,'data':[A]}~{'page':3,'pages':3,'data':[C]}~{'page':2,'pages':3,'data':[B]}",
-                "{'page':1,'more':true,'data':[A]}~{'page':1,'more':true,'data':[A,B]}~{'page':2,'data':[C]}",
-                "{'page':1,'more':true,'data':[A]}~{'page':2,'more':false,'data':[B]}~{'page':1,'data':[C]}",
-                "{'offset':0,'limit':2,'data':[A,B]}~{'offset':2,'limit':1,'data':[C]}",
-                "{'total_size':4096,'data':[A,B,C]}",
-                "{'next_cursor':'a2','has_more':false,'data':[A,B,C]}",
-                "{'is_last':true,'next_offset':3,'data':[A,B,C]}",
-                "{'has_next':true,'page':1,'next_page':2,'data':[A]}~{'has_next':false,'page':2,'next_page':3,'data':[B,C]}",
-                "{'total':2,'page':1,'data':[A]}~{'total':2,'page':2,'data':[B]}~{'total':1,'page':1,'data':[C]}",
-                "{'page':1,'last_page':1,'next_page':1,'data':[A,B,C]}",
-                "Records 2026 of 12 districts~id,lat,lon~a,1,2~b,1,3~c,1,4~"
-            })
-    void aListingWithEveryRecordLoads(String file) throws IOException {
-        assertThat(load(withRecords(file)).refused()).isZero();
-        assertThat(desk.registry.sensors).containsOnlyKeys("a", "b", "c");
-    }
-
-    /** Each page is its envelope, and then the ids of its records. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-        5 | 'total':5,'next':'?page=2' ab; 'total':5,'next':'?page=3' cd; 'total':5,'next':'?page=3' e
-        6 | 'total':6,'next':'?page=2','prev':'?page=1' ab; 'total':6,'next':'?page=3','prev':'?page=1' cd; 'total':6,'prev':'?page=2' ef
-        5 | 'total':5,'offset':0,'limit':2 ab; 'total':5,'offset':0,'limit':2 cd; 'total':5,'offset':0,'limit':2 e
-        6 | 'total':3,'page':1 ab; 'total':3,'page':2 c; 'total':4,'page':1 de; 'total':4,'page':2 fa
-        9 | 'total':3,'page':1 ab; 'total':4,'page':2 cd; 'total':5,'page':1 efg; 'total':5,'page':2 hi
-        0 | 'total':3,'page':1 ab; 'total':4,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
-        0 | 'total':4,'page':1 ab; 'total':3,'page':2 c; 'total':5,'page':1 efg; 'total':5,'page':2 hi
-        0 | 'next':'?page=2','has_more':true ab; 'next':'?page=3','prev':'?page=2','has_more':false e
-        0 | 'next':'?page=2','has_more':true ab; 'prev':'?page=2','next':'?page=3','has_more':false e
-        5 | 'next':'?page=2' ab; 'next':'?page=3','prev':'?page=1' cd; 'next':'?page=3','prev':'?page=2','has_more':false e
-        4 | 'total':4,'next':'?page=2' ab; 'total':4,'next':'?page=2','prev':'?page=1','has_more':false cd
-        2 | 'next':'?page=1','prev':'?page=1','has_more':false ab
-        0 | 'next':'?page=2','prev':'?page=1','has_more':false cd
-        0 | 'next':'?page=2','prev':'?page=1' ab
-        0 | 'next':'?page=2','prev':'?page=1' ab; 'prev':'?page=2' e
-        0 | 'total':5,'page':1 ab; 'total':5,'page':1 cd; 'total':5,'page':3 e
-        0 | 'total':4,'next':'?page=2','prev':'?page=1' ab; 'total':4,'next':'?page=2','prev':'?page=1' cd
-        """)
-    void oddPagesLoadIfTheyHoldEveryRecord(int loaded, String pages) throws IOException {
-        String file = pages.replaceAll("(\\S+) (\\w+)(; |$)", "{$1,'data':[<$2>]}~")
-                .replaceAll("(\\w)(?=\\w*>)", "{'id':'$1','lat':1,'lon':2},")
-                .replaceAll("<|,>", "");
-        if (loaded > 0) {
-            assertThat(load(file).refused()).isZero();
-        } else {
-            assertThatThrownBy(() -> load(file)).hasMessageContaining("--allow-partial");
-        }
-        assertThat(desk.registry.sensors).hasSize(loaded);
-    }
-
-    @Test
-    void aWholeListingWithNoTotalLoadsIfItsFirstPageIsItsOwnPrevious() throws IOException {
-        oddPagesLoadIfTheyHoldEveryRecord(
-                5,
-                "'next':'?page=2','prev':'?page=1' ab; 'next':'?page=3','prev':'?page=1' cd;"
-                        + " 'next':'?page=3','prev':'?page=2','has_more':false e");
-    }
-
-    @Test
-    void pagesZeroAndTwoOfThreeAreRefused() throws IOException {
-        oddPagesLoadIfTheyHoldEveryRecord(
-                0, "'next':'?page=1','has_more':true ab; 'next':'?page=2','prev':'?page=1','has_more':false e");
-    }
-
-    @Test
-    void theFirstPagesOfTwoListingsWithOneTotalAreRefused() {
-        assertThatThrownBy(() -> load(withRecords("{'total':3,'data':[A,B]}~{'total':3,'data':[C,{'id':'d'}]}")))
-                .hasMessageContaining("--allow-partial");
-    }
-
-    @Test
-    void theReadingsOfOneSensorAreDifferentRecordsAndSoAreThoseLeftOut() throws IOException {
-        desk.register(Sensor.of("a", "bike-dock", "g", 1, 2));
-        desk.where.put("type", Set.of("bikes"));
-        String page =
-                "{'total':4,'data':[{'id':'a','time':%1$d,'value':3,'type':'bikes'},{'id':'a','time':%1$d,'value':3,'type':'docks'}]}"
-                        .replace('\'', '"');
-        String first = page.formatted(1_790_000_000);
-        assertThat(desk.loadHistory(first + page.formatted(1_790_000_060)).summary())
-                .contains("2 readings");
-        assertThatThrownBy(() -> desk.loadHistory(first + first)).hasMessageContaining("2 of 4 records");
-    }
-
-    private static String withRecords(String file) {
-        return file.replaceAll("\\bA\\b", ROW)
-                .replaceAll("\\bB\\b", "{'id':'b','lat':1,'lon':3}")
-                .replaceAll("\\bC\\b", "{'id':'c','lat':1,'lon':4}")
-                .replaceAll("\\bX\\b", "{'id':'a','lat':1,'lon':2,'bikes':7}");
     }
 
     /** The same bytes are the row of "1 Mill St", commented out. So it may be neither skipped nor taken unasked. */
@@ -307,7 +135,7 @@ class EveryRowCountsTest {
     void aWordForAMissingValueIsAnIdOnRequest(String file) throws IOException {
         assertThat(load(file).summary()).contains("2 refused", "--allow-id 'NA'");
         desk.options = new SensorImport.Options(
-                "bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false, null, List.of("NA"));
+                "bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false, null, List.of("NA"), null);
         load(file);
         assertThat(desk.registry.sensors).containsOnlyKeys("NA");
     }
@@ -323,17 +151,16 @@ class EveryRowCountsTest {
         id,name,lat,lon~a,'Market,1,2~b,Quay',1,3~      | a quote runs on
         id,lat,lon,town~a,1,2,'~b,1,3,'~                | a quote runs on
         `id,lat,lon~ # see,'this~b,1,3~ # that'~c,1,4~` | a quote runs on
-        id,lat,lon~a,1,2~Nr,Länge,Breite~b,2,1~         | line 3 is another header
         `id,lat,lon~a,1,2~#id,lon,lat~c,2,1`            | may be the header
         id,lat,lon (W)~a,51,0.1~b,51,-0.1~              | both signs
         {~'id':'a','lat':1,'lon':2,'sensors':[{'id':'x','lat':1,'lon':2}]}~{'sensors':[]} | series of records
         {'id':'z','sensors':[{'id':'x','lat':1,'lon':2}]}~{'id':'a','lat':1,'lon':2}      | series of records
-        `# Page 1 of 3~id,lat,lon~a,1,2`                | 1 of 3 pages
-        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':2,'data':[{'id':'a','lat':1,'lon':2}]} | 1 of 2 records
-        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':1,'data':[{'id':'b','lat':1,'lon':2}]} | 1 of 2 records
-        Showing 1 of 1,250~id,lat,lon~a,1,2             | 1 of 1250 records
+        `# Page 1 of 3~id,lat,lon~a,1,2`                | --expect-rows
+        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':2,'data':[{'id':'a','lat':1,'lon':2}]} | --expect-rows
+        {'total':2,'data':[{'id':'a','lat':1,'lon':2}]}~{'total':1,'data':[{'id':'b','lat':1,'lon':2}]} | --expect-rows
+        Showing 1 of 1,250~id,lat,lon~a,1,2             | --expect-rows
         id,lat,lon~                                     | no rows
-        id,lat,lon~#7,1,2                               | in quotes
+        id,lat,lon~# 7,1,2                              | --comment none
         {'features':[]}                                 | no rows
         id,lat (rad),lon (rad)~a,0.8,0.1                | degrees
         id,lat,lon (°O)~a,48,2                          | hemisphere
@@ -344,23 +171,23 @@ class EveryRowCountsTest {
         id,lat,lon,E/W~a,52.5,13.3,E~b,52.5,13.2,West   | part of town
         id,lat,lon,N/S,E/W~a,41.8,-87.6,S,W             | part of town
         id,lat,lon,,~a,37.5,122.5,S,E                   | part of town
-        All longitudes are degrees west~id,lat,lon~a,45.5,122.5 | (°W) or (°E)
-        `#,°N,°W~id,lat,lon~a,45.5,122.5`               | (°W) or (°E)
-        `id,lat,lon~a,37.5,144.5~# Latitude: south`     | (°S) or (°N)
-        `# Longitude: west positive, east negative~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
-        `# Longitude: negative east, positive west~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
-        `# Longitude: east is negative~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
-        `# Longitudes are in degrees west, e.g. 122.6~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
-        `# Latitude in degrees south, N/A if unknown~id,lat,lon~a,45.5,122.5` | (°S) or (°N)
-        `# East bank docks, in degrees west~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
-        `# In degrees west, with no minus sign~id,lat,lon~a,45.5,122.5` | (°W) or (°E)
+        All longitudes are degrees west~id,lat,lon~a,45.5,122.5 | --positive
+        `#,°N,°W~id,lat,lon~a,45.5,122.5`               | --positive
+        `id,lat,lon~a,37.5,144.5~# Latitude: south`     | --positive
+        `# Longitude: west positive, east negative~id,lat,lon~a,45.5,122.5` | --positive
+        `# Longitude: negative east, positive west~id,lat,lon~a,45.5,122.5` | --positive
+        `# Longitude: east is negative~id,lat,lon~a,45.5,122.5` | --positive
+        `# Longitudes are in degrees west, e.g. 122.6~id,lat,lon~a,45.5,122.5` | --positive
+        `# Latitude in degrees south, N/A if unknown~id,lat,lon~a,45.5,122.5` | --positive
+        `# East bank docks, in degrees west~id,lat,lon~a,45.5,122.5` | --positive
+        `# In degrees west, with no minus sign~id,lat,lon~a,45.5,122.5` | --positive
         id,lat,N/S,lon,district,East/West~a,52.5,N,13.3,Mitte,West | part of town
         id,lat,side,lon,wind~a,52.5,N,13.3,W            | part of town
         id,lat,lon,dir1,dir2~a,33.5,70.5,S,W            | part of town
         id,dir,lat,dir,lon~a,S,33.5,W,70.5              | part of town
-        Coordinates: positive north and west~id,lat,lon~a,45.5,122.5 | (°W) or (°E)
-        Longitude: +W~id,lat,lon~a,45.5,122.5           | (°W) or (°E)
-        Longitude is positive west~id,lat,lon~a,48.8,-2.3 | (°W) or (°E)
+        Coordinates: positive north and west~id,lat,lon~a,45.5,122.5 | --positive
+        Longitude: +W~id,lat,lon~a,45.5,122.5           | --positive
+        Longitude is positive west~id,lat,lon~a,48.8,-2.3 | --positive
         id,lat,lon~,°N,°W~a,45.5,122.5~id,lat,lon~b,45.5,122.6 | only some headers
         """)
     void aFileThatYieldsNothingSureFails(String file, String cause) {
@@ -380,25 +207,16 @@ class EveryRowCountsTest {
         id,lat (south),lon (degrees west)~a,37.5,122.5       | -37.5 | -122.5
         id,lat (ºS),lon (degW)~a,37.5,122.5                  | -37.5 | -122.5
         id,lat (N/S),lon (west negative)~a,-37.5,122.5       | -37.5 | 122.5
-        id,lat (+N/-S),lon (+W/-E)~a,-37.5,122.5             | -37.5 | -122.5
         id,lat (WGS 84),lon (°W)~a,37.5,122.5 E              | 37.5  | 122.5
         id,lat,lat_dir,lon,E/W~a,37.5,S,122.5,west           | -37.5 | -122.5
         id,lat (surveyed),lon (surveyed)~a,37.5,122.5        | 37.5  | 122.5
         id,lat (U.S. Census),lon (o)~a,37.5,122.5            | 37.5  | 122.5
         id,lat (S),lon (W)~a,-37.5,-122.5                    | -37.5 | -122.5
-        id,lat (ZB),lon (W) (e.g. 1.5)~a,37.5,122.5          | -37.5 | -122.5
-        id,lat (south - decimal),lon (east negative)~a,37.5,122.5 | -37.5 | -122.5
-        id,lat,lon (positive east negative west)~a,37.5,122.5 | 37.5 | 122.5
         id,lat,dir,lon,dir~a,37.5,S,122.5,W                  | -37.5 | -122.5
         id,lon,side1,lat,side2~a,122.5,West,37.5,South       | -37.5 | -122.5
         id,lat,N/S,lon,district~a,52.5,N,13.3,West           | 52.5  | 13.3
         id,lat,lon,size,wind~a,52.5,13.3,S,W                 | 52.5  | 13.3
-        id,lat,height,lon,facing~a,52.5,30,13.3,W            | 52.5  | 13.3
-        Longitude in degrees east (negative west)~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
-        Latitude south negative, east positive~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
         Tested positive in the South West~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
-        Longitude: positive/negative for east/west~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
-        Longitude: west or east~id,lat,lon~a,37.5,122.5      | 37.5  | 122.5
         id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
         id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
         id,lat,lon,hemisphere~a,37.5,122.5,Southern          | -37.5 | 122.5
@@ -414,9 +232,7 @@ class EveryRowCountsTest {
         In degrees west~id,lat,lon (°W)~a,37.5,122.5         | 37.5  | -122.5
         From the western hemisphere~id,lat,lon (°E)~a,37.5,122.5 | 37.5 | 122.5
         In degrees west~id,lat,lon~a,37.5,-122.5             | 37.5  | -122.5
-        Degrees west are negative~id,lat,lon~a,37.5,122.5    | 37.5  | 122.5
         Each dock’s latitude in degrees~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
-        South West docks out to 5°W~id,lat,lon~a,37.5,122.5  | 37.5  | 122.5
         id,lat,lon~,°S,degrees_west~a,37.5,122.5             | -37.5 | -122.5
         """)
     void aHemisphereCountsWhereverItIsStated(String file, double lat, double lon) throws IOException {
@@ -427,7 +243,38 @@ class EveryRowCountsTest {
     @ParameterizedTest
     @ValueSource(strings = {"hemisphere~a,33.8,151.2,Sud", "E/O~a,48.4,4.5,O", "est_ouest~a,48.4,4.5,Ouest"})
     void aSideInAnotherLanguageIsNotPassedOver(String rest) throws IOException {
-        assertThat(load("id,lat,lon," + rest).summary()).contains("1 refused", "none of N, S, E and W");
+        assertThatThrownBy(() -> load("id,lat,lon," + rest)).hasMessageContaining("may hold a hemisphere");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        id,lat (+N/-S),lon (+W/-E)~a,-37.5,122.5                           | NW | -37.5 | -122.5
+        id,lat (ZB),lon (W) (e.g. 1.5)~a,37.5,122.5                        | SW | -37.5 | -122.5
+        id,lat (south - decimal),lon (east negative)~a,37.5,-122.5         | SW | -37.5 | 122.5
+        id,lat,lon (positive east negative west)~a,37.5,122.5              | NE | 37.5  | 122.5
+        id,lat,height,lon,facing~a,52.5,30,13.3,W                          | NE | 52.5  | 13.3
+        id,lat,lon,north_south~a,51.5,-0.12,South                          | NE | 51.5  | -0.12
+        Longitude in degrees east (negative west)~id,lat,lon~a,37.5,122.5  | NE | 37.5  | 122.5
+        Latitude south negative, east positive~id,lat,lon~a,37.5,122.5     | NE | 37.5  | 122.5
+        Longitude: west or east~id,lat,lon~a,37.5,122.5                    | NE | 37.5  | 122.5
+        South West docks out to 5°W~id,lat,lon~a,37.5,122.5                | NE | 37.5  | 122.5
+        All longitudes are degrees west~id,lat,lon~a,45.5,122.5            | NW | 45.5  | -122.5
+        """)
+    void aHemisphereInDoubtNeedsTheOption(String file, String positive, double lat, double lon) throws IOException {
+        assertThatThrownBy(() -> load(file)).hasMessageContaining("--positive");
+        desk.options = new SensorImport.Options(
+                "bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, false, null, List.of(), positive);
+        load(file);
+        assertThat(desk.sensor("a")).extracting(Sensor::lat, Sensor::lon).containsExactly(lat, lon);
+    }
+
+    @Test
+    void aColumnOfHemispheresCanBeNamed() throws IOException {
+        String file = "id,lat,lon,N/S~a,33.8,151.2,S~b,1,2,N~";
+        assertThatThrownBy(() -> load(file)).hasMessageContaining("--column lat_hemisphere=");
+        desk.columns.put(Column.LAT_HEMISPHERE, "N/S");
+        load(file);
+        assertThat(desk.registry.sensors.values()).map(Sensor::lat).containsExactly(-33.8, 1.0);
     }
 
     @Test
@@ -459,46 +306,6 @@ class EveryRowCountsTest {
         assertThat(desk.sensor("b").attributes()).containsValue("{\"gain\":0.00000005}");
         load("id,lat,lon,attributes~c,1,2,'{''k'':0.0005}'");
         assertThat(desk.sensor("c").attributes()).containsValue("0.0005");
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "{'properties':{'exceededTransferLimit':true},'features':[%s]}",
-                "{'features':[%s],'exceededTransferLimit':true}",
-                "{'features':[%s],'numberMatched':70}",
-                "{'features':[%s],'links':[{'rel':'next','href':'?page=2'}]}",
-                "{'count':1,'next':'?page=2','data':[%s]}",
-                "{'meta':{'pagination':{'total':70}},'data':[%s]}",
-                "{'page':1,'total_pages':3,'data':[%s]}",
-                "{'meta':{'found':'>1000'},'data':[%s]}",
-                "{'metadata':{'resultset':{'count':9}},'data':[%s]}",
-                "{'previous':'?page=2','next':null,'data':[%s]}",
-                "{'offset':100,'limit':100,'data':[%s]}",
-                "{'total':1,'has_more':true,'data':[%s]}",
-                "{'total':{'value':9},'data':[%s]}",
-                "{'last':false,'data':[%s]}",
-                "{'_links':{'next':{'href':'x'}},'data':[%s]}"
-            })
-    void onePageOfManyLoadsOnlyOnRequest(String file) throws IOException {
-        assertThatThrownBy(() -> load(file.formatted(ROW))).hasMessageContaining("--allow-partial");
-        assertThat(desk.registry.sensors).isEmpty();
-        desk.allowPartial = true;
-        assertThat(load(file.formatted(ROW)).accepted()).isOne();
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "{'properties':{'exceededTransferLimit':false},'next':null,'features':[%s]}",
-                "{'_links':{'next':{'href':null}},'nextPage':-1,'has_more':'False','offset':250,'data':[%s]}",
-                "{'page':1,'pages':2,'data':[%s]}~{'page':2,'pages':2,'data':[{'id':'b','lat':1,'lon':2}]}",
-                "{'features':[%s],'numberMatched':1,'links':[{'rel':'next'}]}",
-                "{'total':2,'next':'?page=2','data':[%s]}~{'total':2,'data':[{'id':'b','lat':1,'lon':2}]}"
-            })
-    void allOfThePagesLoad(String file) throws IOException {
-        assertThat(load(file.formatted(ROW)).refused()).isZero();
-        assertThat(desk.registry.sensors).containsKey("a");
     }
 
     @Test

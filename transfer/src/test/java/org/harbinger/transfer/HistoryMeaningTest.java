@@ -1,7 +1,6 @@
 package org.harbinger.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
@@ -105,7 +104,7 @@ class HistoryMeaningTest {
         id,zone,time,tz,value~air,3,2026-07-01 08:00,UTC,1                          | air,T,1
         id,zone,time,value~air,Asia/Tokyo,2026-07-01 17:00,1                        | air,T,1
         {"id":"air","time":"T","value":8,"data":[1,2]}                              | air,T,8
-        `# Zero at 350 cm, times as YYYY-MM hh:mm~id,time,value (15-min mean)~river,T,2`   | river,T,2
+        `# Times as YYYY-MM hh:mm~id,time,value (15-min mean)~river,T,2`   | river,T,2
         id,time,value (mNAP),business_unit~river,T,2,C                              | river,T,2
         id,time,value,type~air,T,8,M                                                | air,T,8
         id,time,value (PM2.5 ug m-3)~air,T,8                                        | air,T,8
@@ -350,41 +349,41 @@ class HistoryMeaningTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-        river | Gauge zero in m, levels in cm      | cm
-        river | Stage in Ft. Source: the survey    | ft
-        river | Gage height, Ft Above Datum        | ft
-        river | Unit: foot NAVD88                  | ft
-        river | UNITS: CM                          | cm
-        river | Stage (in)                         | in
-        river | Levels in 0.01 m                   | 0.01 m
-        river | Levels in 0.1 mm                   | 0.1 mm
-        air   | PM2.5 mg/m3                        | mg/m3
-        air   | All values are in ppb              | ppb
-        air   | Units: mg m-3                      | mg/m3
-        air   | CO (mg·m⁻³)                        | mg/m3
-        air   | In milligrams per cubic metre      | mg/m3
-        air   | Unit of measure: ppb               | ppb
-        air   | NO2 in ppb                         | ppb
-        air   | NO2 (ppbv)                         | ppb
-        air   | CO [ppmV]                          | ppm
-        air   | O3 in parts per billion            | ppb
-        air   | NO2 (nmol/mol)                     | ppb
-        air   | Values in degrees F                | °f
-        air   | Values in "%"                      | %
-        river | unit: 'cm'                         | cm
-        river | Level/cm                           | cm
-        river | Stage (ft-NAVD88)                  | ft
-        river | Level [cm+NAP]                     | cm
-        river | UOM: FT                            | ft
-        river | Einheit: CM                        | cm
-        river | Units: in                          | in
-        river | Levels in in.                      | in
-        river | GAGE HEIGHT (IN)                   | in
+        river | Gauge zero in m, levels in cm
+        river | Stage in Ft. Source: the survey
+        river | Gage height, Ft Above Datum
+        river | Unit: foot NAVD88
+        river | UNITS: CM
+        river | Stage (in)
+        river | Levels in 0.01 m
+        river | Levels in 0.1 mm
+        air   | PM2.5 mg/m3
+        air   | All values are in ppb
+        air   | Units: mg m-3
+        air   | CO (mg·m⁻³)
+        air   | In milligrams per cubic metre
+        air   | Unit of measure: ppb
+        air   | NO2 in ppb
+        air   | NO2 (ppbv)
+        air   | CO [ppmV]
+        air   | O3 in parts per billion
+        air   | NO2 (nmol/mol)
+        air   | Values in degrees F
+        air   | Values in "%"
+        river | unit: 'cm'
+        river | Level/cm
+        river | Stage (ft-NAVD88)
+        river | Level [cm+NAP]
+        river | UOM: FT
+        river | Einheit: CM
+        river | Units: in
+        river | Levels in in.
+        river | GAGE HEIGHT (IN)
         """)
-    void aUnitThatOnlyARemarkStatesNeedsAFactor(String id, String remark, String unit) throws IOException {
+    void aUnitThatOnlyARemarkStatesNeedsAFactor(String id, String remark) throws IOException {
         Desk desk = desk();
         String file = "# " + "From the archive. ".repeat(30) + remark + "~id,time,value~" + id + ",T,8";
-        assertThatThrownBy(() -> desk.loadHistory(text(file))).hasMessageContaining("may be in " + unit + ",");
+        assertThatThrownBy(() -> desk.loadHistory(text(file))).hasMessageContaining("--convert 1");
         give(desk, "convert 0.5");
         assertLearns(desk, file, id + ",T,4");
     }
@@ -392,6 +391,15 @@ class HistoryMeaningTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "Temp [K]",
+                "Temperatures in kelvin",
+                "T/K",
+                "air_temperature_K",
+                "Air, deg K",
+                "Temp (F)",
+                "Temp [°C]",
+                "Gauge 4711 cm",
+                "HEAD (IN)",
                 "Gauge at Ft. Collins",
                 "Poudre River, Ft Collins",
                 "Gauge at the foot bridge",
@@ -408,37 +416,25 @@ class HistoryMeaningTest {
                 "Dates as dd/mm/yyyy or yyyy-mm-dd, conductivity in uS/cm, rain in mm/h",
                 "From https://example.org/level/ft/in-situ"
             })
-    void aRemarkThatStatesNoOtherUnitIsPassedOver(String remark) throws IOException {
-        assertLearns(desk(), "# " + remark + "~id,time,value~river,T,2", "river,T,2");
+    void aCommentWithTheNameOfAUnitNeedsTheHeaderOrTheOptionToSettleIt(String remark) throws IOException {
+        Desk desk = desk();
+        String file = "# " + remark + "~id,time,value~river,T,2";
+        assertThatThrownBy(() -> desk.loadHistory(text(file))).hasMessageContaining("--convert 1");
+        assertLearns(desk(), "# " + remark + "~id,time,value (m)~river,T,2", "river,T,2");
+        give(desk, "convert 1");
+        assertLearns(desk, file, "river,T,2");
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-        °C    | Values in °C
-        °C    | Values in degrees C
-        °F    | Temperatures in °F. Data (c) 2026 the city
-        °C    | Station K, 12 K-type probes, 4k rows
-        °C    | Temperature (°C), uncertainty (K)
-        °C    | Temperature in °C in Kelvin Hall
-        °C    | T/C type K
-        ppb   | NO2 in nmol mol-1
-        K     | Temp [K]
-        ppbv  | NO2 in ppb
-        %     | Readings in %
-        %     | Values (in %)
-        ug/m3 | Values in µg m-3
-        ug/m3 | PM2.5 in ug/m3. The site also measures NO2 in ppb
-        """)
-    void aRemarkInTheKindsOwnUnitStopsNothing(String unit, String remark) {
-        Remarks remarks = new Remarks();
-        remarks.note(1, remark);
-        assertThatCode(() -> remarks.requireNoOtherUnit("kind", unit)).doesNotThrowAnyException();
+    @ValueSource(strings = {"Gauges in Bonn, exported 2026-07-02", "It's the city's data", "Dates as dd/mm/yyyy"})
+    void anyOtherCommentStopsNothing(String remark) throws IOException {
+        assertLearns(desk(), "# " + remark + "~id,time,value~river,T,2", "river,T,2");
     }
 
     @Test
     void aFractionOfMolesMayHaveAnExponent() {
         assertThatThrownBy(() -> desk().loadHistory(text("# NO2 in nmol mol-1~id,time,value~air,T,8")))
-                .hasMessageContaining("may be in ppb");
+                .hasMessageContaining("--convert 1");
     }
 
     @Test
@@ -446,24 +442,5 @@ class HistoryMeaningTest {
         assertLearns(desk(), "id,time,value (Micrograms/cubic meter (LC))~air,T,8", "air,T,8");
         assertThatThrownBy(() -> desk().loadHistory(text("id,time,value,parameter~air,T,8,CO in mg per m3")))
                 .hasMessageContaining("is in mg/m3");
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-        °C | Temp [K]               | 1-273.15
-        °C | Temperatures in kelvin | 1-273.15
-        °C | T/K                    | 1-273.15
-        °C | air_temperature_K      | 1-273.15
-        °C | Air and accuracy in K  | 1-273.15
-        °C | Air, deg K             | 1-273.15
-        °C | Temp (F)               | 0.5555556-17.77778
-        K  | Temp [°C]              | 1+273.15
-        °F | Temp [°C]              | 1.8+32
-        """)
-    void anotherScaleOfTemperatureNeedsAFactorAndAnOffset(String unit, String remark, String rule) {
-        Remarks remarks = new Remarks();
-        remarks.note(1, remark);
-        assertThatThrownBy(() -> remarks.requireNoOtherUnit("kind", unit))
-                .hasMessageContaining("give --convert " + rule + ",");
     }
 }

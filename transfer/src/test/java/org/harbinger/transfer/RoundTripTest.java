@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeded: exports of awkward sensors come back unchanged, and damaged files fail only by naming a cause. */
 class RoundTripTest {
@@ -97,17 +96,9 @@ class RoundTripTest {
         Desk to = new Desk(folder);
         to.register(from.sensor("a"));
         to.options = new SensorImport.Options(
-                null, null, false, false, SensorImport.Swapped.REFUSE, false, null, List.of("//a"));
+                null, null, false, false, SensorImport.Swapped.REFUSE, false, null, List.of("//a"), null);
         to.load(export);
         assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
-    }
-
-    /** These bytes are also the export of a sensor called //paris, which must load. */
-    @Test
-    @ExpectedToFail
-    void aRowCommentedOutOfAnotherClustersExportIsRefused(@TempDir Path folder) throws IOException {
-        String edited = deskOf(folder, 0).export(Export.Format.CSV).replace("paris", "//paris");
-        assertThat(new Desk(folder).load(edited).refused()).isOne();
     }
 
     @Test

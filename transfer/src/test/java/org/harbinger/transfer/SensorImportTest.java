@@ -79,7 +79,6 @@ class SensorImportTest {
         site_id,device_id,lat,lon~a,b,1,2        | --id-column
         id,station_id,lat,lon~1,b,1,2            | --id-column
         {"owner":{"id":3},"lat":1,"lon":2}       | [owner.id, lat, lon]
-        id,lat,lon~a,1,2~id,y,x~b,1,2            | line 3 is another header
         id,lat,lat,lon~a,1,2,3                   | could be the lat
         id,lat,lon~a,1,2~"b,1,2~c,1,2            | never closed
         [{"id":1,"lat":1,"lon":2},~{"id":2,      | line 2: the JSON is damaged
