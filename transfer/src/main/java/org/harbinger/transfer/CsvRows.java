@@ -26,10 +26,10 @@ final class CsvRows {
 
     private static final Pattern GUARDED_COMMENT = Pattern.compile("'++(//|/\\*|;|(%++|#)\\s)");
 
-    /** Under any separator: a point, two coordinates, a device's address, or a name and two numbers or a time. */
+    /** Under any separator: a point, two coordinates, or a name and two numbers or a time. */
     private static final Pattern LIKE_ROW = Pattern.compile(
             "(?i)point\\s*+\\(\\s*+-?\\d|^[^:]*\\d\\.\\d{3,}+\\D{1,5}\\d++\\.\\d{3}"
-                    + "|[,;\\t|](?:coap|https?)://|(?:[,;\\t|][ \"]*+-?\\d++(?:\\.\\d++|-\\d\\d-\\d\\d[ T]\\d[\\d:.+Z-]++)?[ \"°NSEW]*+){2}(?![^,;\\t|])");
+                    + "|(?:[,;\\t|][ \"]*+-?\\d++(?:\\.\\d++|-\\d\\d-\\d\\d[ T]\\d[\\d:.+Z-]++)?[ \"°NSEW]*+){2}(?![^,;\\t|])");
 
     private static final Pattern DEGREES =
             Pattern.compile("(?i)[°º].*|deg.*|decimal.*|rad.*|[NSEW]|north|south|east|west");
@@ -96,7 +96,9 @@ final class CsvRows {
             takeAboveHeader(line, fields);
         } else if (fields.equals(names) || (!hasNumbers(fields) && namesColumns(fields))) {
             useAnother(fields, line);
-        } else if (underHeader && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate()) || takeUnits(fields))) {
+        } else if (underHeader
+                && (fields.stream().allMatch(RDB_FORMAT.asMatchPredicate().or(Numbers::isBlank))
+                        || takeUnits(fields))) {
             rows.skip(Skipped.Why.LEGEND, line);
         } else if (lineOfWords > 0) {
             refuse(
@@ -153,11 +155,17 @@ final class CsvRows {
     /** "#7" may be an id and "#1 Mill St" a name, but no number starts so. "# " and "##" always start a comment. */
     private boolean mayBeRow(List<String> cells) {
         String start = cells.getFirst().substring(cells.getFirst().indexOf('#') + 1);
-        return !start.startsWith("#")
+        // One refused row would keep a gateway from starting, while a device that it skips is reported as unknown.
+        return !isDeviceList()
+                && !start.startsWith("#")
                 && start.equals(start.stripLeading())
                 && cells.size() >= width(names)
                 && width(cells) <= names.size()
                 && hasNumbers(cells);
+    }
+
+    private boolean isDeviceList() {
+        return wanted.required().contains(Column.URL);
     }
 
     private static List<String> uncommented(List<String> cells) {
@@ -184,7 +192,7 @@ final class CsvRows {
 
     /** Two stray quotes make one cell of all the rows between them. */
     private void requireNoRowsInside(long line, CsvRecord record) {
-        if (record.getFields().stream().noneMatch(field -> field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)) {
+        if (!spansLines(record)) {
             return;
         }
         Pattern separator = Pattern.compile(String.valueOf(first.separator()), Pattern.LITERAL);
@@ -197,6 +205,15 @@ final class CsvRows {
         if (likeRows > (isComment(record) ? 0 : 1)) {
             throw new BadFile(line, "a quote runs on into the rows below; double it, or take it out");
         }
+    }
+
+    private static boolean spansLines(CsvRecord record) {
+        for (int i = 0; i < record.getFieldCount(); i++) {
+            if (record.getField(i).indexOf('\n') >= 0 || record.getField(i).indexOf('\r') >= 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private String joined(List<String> fields) {
@@ -222,7 +239,9 @@ final class CsvRows {
     private void takeAboveHeader(long line, List<String> fields) {
         boolean fits = width(fields) == width(names)
                 && hasNumbers(fields)
-                && Stream.of(Column.LAT, Column.VALUE).anyMatch(column -> Numbers.isPlain(cell(fields, column)));
+                && (isDeviceList()
+                        || Stream.of(Column.LAT, Column.VALUE)
+                                .anyMatch(column -> Numbers.isPlain(cell(fields, column))));
         if (fits || LIKE_ROW.matcher(joined(fields)).find()) {
             refuse(
                     line,
@@ -317,7 +336,7 @@ final class CsvRows {
     private boolean hasNumbers(List<String> fields) {
         for (Column column : wanted.required()) {
             String cell = cell(fields, layout.positions().containsKey(column) ? column : column.standIn());
-            if (column != Column.ID && !startsLikeNumber(cell) && !cell.startsWith("POINT") && !cell.contains("://")) {
+            if (column != Column.ID && !startsLikeNumber(cell) && !isPoint(cell) && !cell.contains("://")) {
                 return false;
             }
         }
@@ -326,10 +345,7 @@ final class CsvRows {
 
     /** A row may hold a word such as "sensor", so it takes the names of two columns to make a header. */
     private boolean namesColumns(List<String> fields) {
-        return wanted.namedBy(fields.stream()
-                                .filter(field ->
-                                        !field.contains("(") || !field.strip().regionMatches(true, 0, "point", 0, 5))
-                                .toList())
+        return wanted.namedBy(fields.stream().filter(field -> !isPoint(field)).toList())
                         .size()
                 >= 2;
     }
@@ -376,9 +392,13 @@ final class CsvRows {
         return cell(fields, column).replaceAll("[\\[\\]()]", "").strip();
     }
 
+    private static boolean isPoint(String cell) {
+        return cell.indexOf('(') > 0 && cell.stripLeading().regionMatches(true, 0, "point", 0, "point".length());
+    }
+
     private static boolean startsLikeNumber(String cell) {
         String text = cell.stripLeading();
-        return !text.isEmpty() && (Character.isDigit(text.charAt(0)) || text.charAt(0) == '-');
+        return !text.isEmpty() && (Character.isDigit(text.charAt(0)) || "-+−".indexOf(text.charAt(0)) >= 0);
     }
 
     private String cell(List<String> fields, Column column) {

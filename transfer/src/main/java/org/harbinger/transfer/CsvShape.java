@@ -61,6 +61,10 @@ final class CsvShape {
         boolean padded = !unnamedInUse && width(row) == named && (row.size() == named || endsInPlace(row));
         if (width(row) > header.size()) {
             return Refusal.invalid("row", "has more cells than the header; quote text that holds the separator");
+        } else if (width(row) == 1 && row.size() < cells) {
+            return Refusal.invalid(
+                    "row",
+                    "has fewer cells than the header, in fact only one; start a note or a footer with # and a space");
         } else if (allowRagged) {
             return null;
         } else if (row.size() > cells && !padded) {

@@ -168,7 +168,9 @@ final class Meanings {
         return switch (column.says()) {
             case IN_SERVICE -> Boolean.FALSE.equals(Numbers.flag(column.name(), text));
             case OUT_OF_SERVICE -> Boolean.TRUE.equals(Numbers.flag(column.name(), text));
-            case VALIDITY -> CLOSED_STATUS.matcher(text).matches();
+            case VALIDITY ->
+                text.length() >= "closed".length()
+                        && CLOSED_STATUS.matcher(text).matches();
             default -> false;
         };
     }

@@ -11,21 +11,25 @@ import org.jspecify.annotations.Nullable;
 final class Page {
     /** Each has the names that OGC API Features, ArcGIS, OData, SensorThings and the common web frameworks give it. */
     private enum Member {
-        TOTAL("numbermatched totalfeatures odatacount iotcount nhits found numfound totalcount totalresults totalitems"
-                + " totalrecords totalelements totalrows totalhits totalentries recordstotal"),
+        TOTAL(
+                "numbermatched totalfeatures odatacount iotcount nhits found numfound totalcount totalresults totalitems"
+                        + " totalrecords totalelements totalrows totalhits totalentries recordstotal"
+                        + " resultstotal totalmatches totalobjects totalnumber totalrecordcount totalresultcount totalitemcount"),
         /** In a document's free-form metadata, it may count anything. */
         BARE_TOTAL("total count"),
         /** Of records or of bytes. Beside another member, it is the first. */
         SIZE("totalsize"),
         MORE(
                 "exceededtransferlimit hasmore more moreresults hasnext hasnextpage truncated istruncated partial incomplete"
-                        + " incompleteresults"),
+                        + " incompleteresults hasmoreresults hasmoreitems hasmorerecords moreavailable morerecords ispartial"),
         LAST("last islast islastpage done"),
         NEXT("next nextlink odatanextlink iotnextlink nexturl nexturi nextpage nextpageurl nextpagetoken nexttoken"
-                + " nextcursor nextoffset nextrecordsurl continuationtoken lastevaluatedkey"),
-        PREVIOUS("prev previous prevpage previouspage prevpageurl"),
+                + " nextcursor nextoffset nextrecordsurl continuationtoken lastevaluatedkey"
+                + " nexthref nextkey nextmarker nextpagelink nextpageuri nextpagecursor"),
+        PREVIOUS(
+                "prev previous prevpage previouspage prevpageurl prevlink previouslink prevurl previousurl prevcursor"),
         NUMBER("page currentpage pagenumber"),
-        PAGES("pages totalpages numpages nbpages pagecount lastpage"),
+        PAGES("pages totalpages numpages nbpages pagecount lastpage numberofpages totalpagecount"),
         OFFSET("offset skip startindex startat"),
         LIMIT("limit perpage pagesize");
 

@@ -196,6 +196,9 @@ public record Source(Path file, Charset encoding, Choices choices, String idPref
             if (head.length() > 1 && (head.charAt(0) == 0 || head.charAt(1) == 0)) {
                 throw new BadFile("the file holds zero bytes; if it is UTF-16, give --encoding UTF-16LE");
             }
+            if (head.startsWith("```")) {
+                throw new BadFile("the file starts with a Markdown fence; take out the lines that start with ```");
+            }
             if (head.startsWith("ustar", 257)) {
                 throw new BadFile("the file is a tar archive; unpack it");
             }

@@ -27,6 +27,9 @@ class EveryRowCountsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        id,lat,lon~,-,-~a,1,2~                                     | a   | 0 | lines of units
+        id,lat,lon~a,1,2~Source: the city~                         | a   | 1 | a note or a footer
+        Source,https://example.org/docks~id,lat,lon~a,1,2~         | a   | 0 | Skipped 1 lines above
         id,lat,lon~a,1,2,~b,1,2,~                                  | a b | 0 | 2 created
         id,lat,lon,~a,1,2~b,1,2~                                   | a b | 0 | 2 created
         id,name,lat,lon,~a,A,1,2~b,B,1,2~c,High St, 14,1,2~        | a b | 1 | more cells
@@ -192,6 +195,11 @@ class EveryRowCountsTest {
         """)
     void aFileThatYieldsNothingSureFails(String file, String cause) {
         assertThatThrownBy(() -> load(file)).isInstanceOf(BadFile.class).hasMessageContaining(cause);
+    }
+
+    @Test
+    void aMarkdownFenceIsNamed() {
+        assertThatThrownBy(() -> load("```json~[]~```")).hasMessageContaining("Markdown fence");
     }
 
     @Test
