@@ -16,3 +16,5 @@
 Likewise `# 1 Mill St,a,1,2`, a name that starts with `#` and a space, is byte for byte a row commented out in the manual's way. It stays a comment, which the summary counts.
 
 **Cost.** Two look-ups for each 10,000 ids that start with such a mark.
+
+**Outcome.** What remains is a [stated limit](declared-imports.md) in the manual, and the expected failure is gone. `--comment //` skips such rows in any cluster.

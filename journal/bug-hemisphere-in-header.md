@@ -24,3 +24,5 @@
 **Checked.** A tester gave 33 files to 2d5ba659 and aa481e6 in dry runs, and nine to 2d5ba659 in real imports; a commented row of units was heeded. The side was passed over, with exit 0, for `33.861,S,70.611,W` under `lat,dir,lon,dir`, and for the comments "west positive, east negative" and "degrees west, e.g. 122.6". In dry runs, "Latitudes south of the equator have a - sign" refused a good file.
 
 **Cost.** A column headed `(°W)` that has both signs used to load, and is now refused. So is a file with positive longitudes under a title such as "Western hemisphere", until its header says `(°E)`.
+
+**Outcome.** Only a plain side in a header is [still interpreted](declared-imports.md). Anything else about sides makes the import ask for `--positive`.

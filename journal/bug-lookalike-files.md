@@ -19,3 +19,5 @@
 **Test.** Each of the 15 tests of `LookalikeFilesTest` is expected to fail.
 
 **Checked.** Not yet.
+
+**Outcome.** These are now [stated limits](declared-imports.md) in the manual, each with what to do, and `LookalikeFilesTest` is gone. `--expect-rows` catches missing rows, and `--comment none` takes a name that starts with `# `. A unit after a number, or `(IN)`, now makes the import ask for `--convert`.

@@ -27,3 +27,5 @@ That replaces the comparison of first records. A page with nothing new, or with 
 **Checked.** A tester gave 2d5ba659 11 JSON files in dry runs, and seven in real imports, against one real server. Overlapping pages were refused, and whole listings loaded. Four partial files loaded with exit 0: the first pages of two listings, pages 1 and 3 of 3 followed by an empty page 4, pages 1 and 3 with only `has_more`, and 100 records beside `"totalSize": 5000` and an offset.
 
 **Cost.** A script that imports page by page needs the option. So do joined pages of a listing that itself has an id twice. Joined pages are parsed twice as often, and take a digest of 8 bytes for each record in a hash set. Not timed.
+
+**Outcome.** Joined pages now [load by one total or one run of numbers](declared-imports.md), and otherwise need `--expect-rows`. Their tests are in `PagedFilesTest`.

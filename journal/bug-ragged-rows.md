@@ -42,3 +42,5 @@ Reversing the burden for every file was tried too. It refuses the last row of ne
 The summary names the last row in the second and third case, unless it ends in a quote. A gateway's list of devices is judged as a small file is, and has no summary, since one refused row would keep the gateway from starting.
 
 **Cost.** A large whole file with no last line break often has its last row refused, with exit 3, until the line break is added; see the table, and [the fix that lessens it](bug-whole-last-row-refused.md). Files whose writer drops trailing blank cells have those rows refused, with the cause. Checking 400,000 rows took 6.3 s of CPU after all the later changes to import and 5.2 s before, in one run each on a busy machine.
+
+**Outcome.** The rules that judged a last cell by its column refused too many whole files, and are [gone](declared-imports.md), with `LastCellTest` and the expected failure. Short and shifted rows are still refused, and so is a last cell that shortens what a sensor has. Any other cut inside a last cell is a stated limit in the manual.

@@ -28,3 +28,5 @@ behind a factor (`in 0.01 m`), in capitals or as a single word after "units:" or
 **What remains.** Prose is not understood. "Rainfall (mm) is in another file" and "Gauge in Ft. Collins" still refuse a file of levels until it is given `--convert 1`. A unit that the import does not know is not noticed in a remark.
 
 **Cost.** A header such as `value (site 4)` now needs `--convert`. So does a file whose values state no unit, and whose remarks name both the kind's and another of that quantity.
+
+**Outcome.** Titles and comments are [no longer interpreted](declared-imports.md). The name of a unit in one makes the import ask for `--convert`.

@@ -31,3 +31,5 @@ Measured as before, on 300 stations of Paris, ended in each of the last 200 rows
 **What remains.** A new or changed sensor whose last cell is a kept text with no quotes, or a number shorter than one above it, is still refused until the line break is added. Those bytes are also a cut file.
 
 **Cost.** A file that broke off in such a cell lacks its later rows with exit 0, as one that broke off between two rows does. The summary names the row. One more look-up for a doubtful row.
+
+**Outcome.** The last line break is [optional again](declared-imports.md), and these rules are gone.
