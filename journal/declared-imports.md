@@ -43,7 +43,8 @@ that the grammars let through, such as `Gauge at Ft. Collins`. A unit or side in
 
 **Refuse all joined pages without `--expect-rows`.** That would delete `Paging` too, but break the ordinary loop that
 fetches pages with a total. Keeping the two simple proofs costs about 30 lines. Of the old tests' 23 whole listings, 10
-now need the option: cursors with no total, a total that changed, two listings in one file, and one title.
+now need the option: cursors with no total, a total that changed, two listings in one file, and one title. So do several
+listings with odd links or offsets.
 
 **Drop the check of a last cell against the registry, and of `//a` against `a`.** Both stayed. They compare with what the
 cluster has, not with a guess, they protect existing sensors, and an option overrides each.
@@ -52,7 +53,7 @@ cluster has, not with a guess, they protect existing sensors, and an option over
 
 A new sensor's last cell that was cut, as `2.3511` to `2`, loads again, as in 0.1.0. The same bytes are a station on the
 Greenwich meridian. [ragged-rows](bug-ragged-rows.md) measured the trade: the old rule stored none of 8,573 cuts, but
-refused the last row of 342 of 600 whole files. Whole files are far more common than cut ones.
+refused the last row of 342 of 600 whole files, which [a later fix](bug-whole-last-row-refused.md) lessened. Whole files are far more common than cut ones.
 
 ## A closed station in a history
 
