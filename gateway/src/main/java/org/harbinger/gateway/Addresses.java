@@ -37,7 +37,7 @@ final class Addresses {
 
     /** Each name takes one thread at most. */
     CompletableFuture<?> lookUp(URI device) {
-        String host = device.getHost();
+        String host = new Authority(device).host();
         if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
             return CompletableFuture.allOf();
         }
@@ -50,9 +50,10 @@ final class Addresses {
 
     /** As the last {@link #lookUp} found it. It blocks only for a name that has had none. */
     InetSocketAddress of(URI device) throws UnknownHostException {
-        String host = device.getHost();
+        Authority authority = new Authority(device);
+        String host = authority.host();
         Optional<InetAddress> address = found.containsKey(host) ? found.get(host) : find(host);
-        return new InetSocketAddress(address.orElseThrow(() -> new UnknownHostException(host)), Devices.portOf(device));
+        return new InetSocketAddress(address.orElseThrow(() -> new UnknownHostException(host)), authority.port());
     }
 
     private Optional<InetAddress> find(String host) {

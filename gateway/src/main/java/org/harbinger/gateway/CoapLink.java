@@ -7,6 +7,7 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -164,7 +165,16 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     private Request get(URI device) throws IOException {
         Request request = Request.newGet();
         request.setDestinationContext(new AddressEndpointContext(addresses.of(device)));
-        return request.setURI(device);
+        if (device.getHost() != null) {
+            return request.setURI(device);
+        }
+        // The library can take a host with an underscore only as an option.
+        Authority authority = new Authority(device);
+        String rest =
+                device.getRawSchemeSpecificPart().substring(2 + authority.host().length());
+        request.setURI(URI.create("coap://localhost" + rest));
+        request.getOptions().setUriHost(authority.host().toLowerCase(Locale.ROOT));
+        return request;
     }
 
     private Request observing(URI device, byte[] token) throws IOException {

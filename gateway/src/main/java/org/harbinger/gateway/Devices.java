@@ -14,7 +14,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps a device that is listed under two ids from being given two budgets. */
 final class Devices {
     private static final Logger LOG = LoggerFactory.getLogger(Devices.class);
-    private static final Map<String, Integer> USUAL_PORTS = Map.of("coap", 5683, "http", 80, "https", 443);
 
     /** What a request for a URL comes to, however that is spelt. */
     private record Resource(boolean coap, String host, int port, String path, List<String> query) {}
@@ -36,17 +35,14 @@ final class Devices {
         return Map.copyOf(devices);
     }
 
-    static int portOf(URI url) {
-        return url.getPort() > 0 ? url.getPort() : Objects.requireNonNull(USUAL_PORTS.get(url.getScheme()));
-    }
-
     private static Resource resourceOf(URI url) {
+        Authority authority = new Authority(url);
         String path = url.normalize().getPath();
         return new Resource(
                 url.getScheme().equals("coap"),
-                url.getHost().toLowerCase(Locale.ROOT).replaceAll("\\.$", ""),
+                authority.host().toLowerCase(Locale.ROOT).replaceAll("\\.$", ""),
                 // One device may serve both http and https.
-                portOf(url) == USUAL_PORTS.getOrDefault(url.getScheme(), 0) ? 0 : portOf(url),
+                authority.hasUsualPort() ? 0 : authority.port(),
                 path.replaceAll("/+$", ""),
                 Pattern.compile("&")
                         .splitAsStream(Objects.requireNonNullElse(url.getQuery(), ""))

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -64,7 +65,7 @@ final class HttpLink implements DeviceLink {
     @Override
     public Optional<Answer> ask(URI device, Duration patience) throws IOException {
         boolean secure = device.getScheme().equals("https");
-        int port = Devices.portOf(device);
+        Authority authority = new Authority(device);
         long sentMillis = clock.wallMillis();
         CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
         ChannelFuture connecting = bootstrap
@@ -73,11 +74,14 @@ final class HttpLink implements DeviceLink {
                     @Override
                     protected void initChannel(Channel channel) {
                         if (secure) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), device.getHost(), port));
+                            channel.pipeline()
+                                    .addLast(tls.newHandler(channel.alloc(), authority.host(), authority.port()));
                         }
+                        // Small devices end their lines with LF alone, which RFC 9112, 2.2 lets a client accept.
+                        HttpDecoderConfig lenient = new HttpDecoderConfig().setStrictLineParsing(false);
                         channel.pipeline()
                                 .addLast(
-                                        new HttpClientCodec(),
+                                        new HttpClientCodec(lenient, false, false),
                                         new HttpObjectAggregator(MAX_BODY_BYTES),
                                         new Exchange(device, sentMillis, answer));
                     }
@@ -112,8 +116,10 @@ final class HttpLink implements DeviceLink {
             String target = (device.getRawPath().isEmpty() ? "/" : device.getRawPath())
                     + (device.getRawQuery() == null ? "" : "?" + device.getRawQuery());
             FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
+            Authority authority = new Authority(device);
+            authority.authorization().ifPresent(login -> request.headers().set(HttpHeaderNames.AUTHORIZATION, login));
             request.headers()
-                    .set(HttpHeaderNames.HOST, device.getRawAuthority())
+                    .set(HttpHeaderNames.HOST, authority.hostHeader())
                     .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
                     .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             context.writeAndFlush(request);

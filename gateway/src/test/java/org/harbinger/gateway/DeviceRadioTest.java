@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts transmissions where they matter: at the device. The CoAP device is libcoap's example server. */
@@ -370,6 +372,77 @@ class DeviceRadioTest {
                 assertThat(lookups).hasValue(1);
             }
         }
+    }
+
+    @Test
+    void anHttpAnswerMayEndItsLinesWithLineFeedsAlone() throws Exception {
+        assertThat(readHttpBytes("HTTP/1.1 200 OK\nContent-Length: 1\n\n7", false))
+                .isEqualTo(Reply.fresh(7));
+        assertThat(readHttpBytes("HTTP/1.0 200 OK\r\nAge: 60\n\n7", false)).isEqualTo(Reply.aged(7, 60_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reader:a+b%40%C3%A9, reader:a+b@é", "token, token:"})
+    void aLoginGoesInTheAuthorizationHeaderAndAHostMayHaveAnUnderscore(String login, String sent) throws Exception {
+        try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                DeviceRadio radio = radioOnLoopback("http://" + login + "@dock_7:" + device.getLocalPort() + "/a?b")) {
+            radio.transmit("s", 1, _ -> {});
+
+            device.setSoTimeout(30_000);
+            try (Socket socket = device.accept()) {
+                var request =
+                        new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+                assertThat(request.lines().takeWhile(line -> !line.isEmpty()))
+                        .contains(
+                                "GET /a?b HTTP/1.1",
+                                "host: dock_7:" + device.getLocalPort(),
+                                "authorization: Basic "
+                                        + Base64.getEncoder().encodeToString(sent.getBytes(StandardCharsets.UTF_8)));
+            }
+        }
+    }
+
+    @Test
+    void aCoapHostMayHaveAnUnderscore() throws Exception {
+        try (DatagramSocket device = new DatagramSocket(0, InetAddress.getLoopbackAddress());
+                DeviceRadio radio = radioOnLoopback("coap://Dock_7:" + device.getLocalPort() + "/a/b?c")) {
+            radio.transmit("s", 1, _ -> {});
+
+            DatagramPacket packet = new DatagramPacket(new byte[256], 256);
+            device.setSoTimeout(30_000);
+            device.receive(packet);
+            OptionSet options = new UdpDataParser()
+                    .parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()))
+                    .getOptions();
+            assertThat(options.getUriHost()).isEqualTo("dock_7");
+            assertThat(options.getUriString()).isEqualTo("/a/b?c");
+            assertThat(options.hasUriPort()).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "coap://user:sesame@dock/a, CoAP cannot send",
+        "https://user:sesame@dock_7/a, underscore",
+        "http://user:sesame@x@dock/a, percent-encoded",
+        "http://user:sesame/x@dock/a, percent-encoded",
+        "http://user:sesame@dock:65536/a, port"
+    })
+    void aUrlThatCannotWorkIsRefusedWithoutItsPassword(String url, String cause) {
+        assertThatThrownBy(() -> new Device(URI.create(url), format))
+                .hasMessageContaining(cause)
+                .hasMessageNotContaining("sesame");
+    }
+
+    private DeviceRadio radioOnLoopback(String url) throws IOException {
+        return new DeviceRadio(
+                Map.of("s", new Device(URI.create(url), format)),
+                Duration.ofSeconds(30),
+                0,
+                "secret",
+                loops,
+                RealHost.CLOCK,
+                new Addresses(_ -> InetAddress.getLoopbackAddress()));
     }
 
     private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {

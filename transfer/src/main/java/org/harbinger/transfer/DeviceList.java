@@ -72,9 +72,7 @@ public final class DeviceList {
         String cure = "must be like coap://host/path or http://host/path";
         try {
             URI url = new URI(text);
-            boolean usable = url.getHost() != null
-                    && SCHEMES.contains(String.valueOf(url.getScheme()))
-                    && url.getPort() <= 65_535;
+            boolean usable = url.getRawAuthority() != null && SCHEMES.contains(String.valueOf(url.getScheme()));
             Refusal.require(usable, "url", cure);
             return url;
         } catch (URISyntaxException _) {
