@@ -28,6 +28,7 @@ class MainTest {
             search --kind bike-dock | 1 | a search needs a range
             search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 1 | radius must be a distance
             status --url localhost | 1 | is not a URL
+            status --url http://index_1:8080 | 1 | underscore
             kinds put noise --unit dB --family loud --min 0 --max 1 | 1 | two-state, count, continuous
             """)
     void aUsersMistakeIsOneLine(String words, int exitCode, String cause, @TempDir Path folder) {

@@ -144,6 +144,10 @@ public final class HarbingerClient implements AutoCloseable {
         }
 
         private static URI parseUrl(String url) {
+            if (url.matches("https?://[^/?#@]*_[^/?#@]*/?")) {
+                throw new IllegalArgumentException(
+                        "'" + url + "' has an underscore in its host; use the server's address, or a name without one");
+            }
             if (!url.matches("https?://[^/?#@]+/?") || URI.create(url).getHost() == null) {
                 throw new IllegalArgumentException("'" + url + "' is not a URL such as http://127.0.0.1:8080");
             }
