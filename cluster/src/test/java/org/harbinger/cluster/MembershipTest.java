@@ -157,11 +157,9 @@ class MembershipTest {
     @ValueSource(strings = {"b", "c", "d"})
     void twoOfFourVotersCommitNothing(String companion) {
         cluster.create(GROUP, "a", "b", "c");
-        cluster.witnesses.put(GROUP, List.of("a", "b", "c", "d"));
-        cluster.on("e").place(GROUP, cluster.names, List.of("a", "b", "d"), SILENCE);
-        cluster.runUntil(() -> cluster.isSound("d", GROUP));
-        cluster.crash("e");
+        cluster.place("e", GROUP, "a", "b", "c", "d");
         cluster.simulation.runFor(Duration.ofMillis(300));
+        assertThat(cluster.leader(GROUP)).contains("a");
         assertThat(cluster.replica("a", GROUP).status().voters()).hasSize(4);
         Stream.of("b", "c", "d").filter(name -> !name.equals(companion)).forEach(cluster::crash);
 

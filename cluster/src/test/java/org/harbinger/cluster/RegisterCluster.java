@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -92,6 +93,13 @@ final class RegisterCluster {
 
     void crash(String... servers) {
         Stream.of(servers).forEach(name -> machine(name).crash());
+    }
+
+    /** Cuts or mends the link between two servers, both ways. */
+    void link(String one, String other, boolean up) {
+        BiConsumer<Machine, Machine> change = up ? simulation.network()::mend : simulation.network()::cut;
+        change.accept(machine(one), machine(other));
+        change.accept(machine(other), machine(one));
     }
 
     Rpc rpc(String name) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.sim.Simulation;
@@ -23,6 +24,18 @@ final class ReplicationBurn {
 
     /** How much a run did. */
     record Result(long writes, long reads, long leasedReads, long moves, long fingerprint) {}
+
+    /** How groups change their servers. */
+    private enum Moves {
+        /** Three voters on five servers, one of which is replaced. */
+        SWAPS,
+        /** The same, where each newcomer is in the zone of the server that it replaces. */
+        SWAPS_WITHIN_ZONES,
+        /** Any three to five of seven servers in three zones. */
+        RESIZES,
+        /** Five voters on five servers, which change only as the silent are dropped and taken back. */
+        NONE
+    }
 
     /** What the clients and the map know of one group. */
     private static final class Track {
@@ -39,22 +52,22 @@ final class ReplicationBurn {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final List<Track> tracks = new ArrayList<>();
-    private final boolean withinZones;
+    private final Moves kind;
     private long writes;
     private long reads;
     private long leasedReads;
     private long moves;
 
-    private ReplicationBurn(long seed, int groups, boolean withinZones) {
-        this.withinZones = withinZones;
-        cluster = new RegisterCluster(seed, 5, 1_024 << Math.floorMod(seed, 5));
+    private ReplicationBurn(long seed, int groups, Moves kind) {
+        this.kind = kind;
+        cluster = new RegisterCluster(seed, kind == Moves.RESIZES ? 7 : 5, 1_024 << Math.floorMod(seed, 5));
         simulation = cluster.simulation;
         random = simulation.newRandom();
         for (int group = 0; group < groups; group++) {
             List<String> shuffled = new ArrayList<>(cluster.names);
             Collections.shuffle(shuffled, random);
             Track track = new Track();
-            track.members = List.copyOf(shuffled.subList(0, 3));
+            track.members = List.copyOf(shuffled.subList(0, kind == Moves.RESIZES || kind == Moves.NONE ? 5 : 3));
             track.target = track.members;
             track.founders = track.members;
             tracks.add(track);
@@ -64,12 +77,19 @@ final class ReplicationBurn {
     }
 
     static Result run(long seed, int groups, Duration length) {
-        return new ReplicationBurn(seed, groups, false).run(length);
+        return new ReplicationBurn(seed, groups, Moves.SWAPS).run(length);
     }
 
-    /** Each newcomer is in the zone of the server that it replaces. */
     static Result runWithinZones(long seed, int groups, Duration length) {
-        return new ReplicationBurn(seed, groups, true).run(length);
+        return new ReplicationBurn(seed, groups, Moves.SWAPS_WITHIN_ZONES).run(length);
+    }
+
+    static Result runWithFive(long seed, int groups, Duration length) {
+        return new ReplicationBurn(seed, groups, Moves.NONE).run(length);
+    }
+
+    static Result runResizing(long seed, int groups, Duration length) {
+        return new ReplicationBurn(seed, groups, Moves.RESIZES).run(length);
     }
 
     private Result run(Duration length) {
@@ -105,7 +125,8 @@ final class ReplicationBurn {
         } else if (dice < 93) {
             read(server, group);
         } else if (dice < 95) {
-            cluster.on(server).moveLeader(group, cluster.names, track.members.get(random.nextInt(3)), TIMEOUT);
+            cluster.on(server)
+                    .moveLeader(group, cluster.names, track.members.get(random.nextInt(track.members.size())), TIMEOUT);
         } else if (dice < 96) {
             cluster.on(server).create(group, ByteString.EMPTY, track.founders, TIMEOUT);
         } else if (simulation.nowNanos() >= track.movingUntilNanos) {
@@ -161,13 +182,22 @@ final class ReplicationBurn {
         }
     }
 
-    /** Replaces one server, as the map would: the intent is recorded first, and a move is repeated until it is done. */
+    /** Changes the servers, as the map would: the intent is recorded first, and a move is repeated until it is done. */
     private void move(String server, int group) {
         Track track = tracks.get(group);
-        if (track.target.equals(track.members) && !track.members.contains(server)) {
+        if (kind == Moves.RESIZES && track.target.equals(track.members)) {
+            List<String> shuffled = new ArrayList<>(cluster.names);
+            Collections.shuffle(shuffled, random);
+            track.target = List.copyOf(shuffled.subList(0, random.nextInt(3, 6)));
+            track.zones = cluster.names.stream()
+                    .collect(Collectors.toMap(name -> name, name -> "zone " + cluster.names.indexOf(name) % 3));
+            cluster.witnesses.put(
+                    (long) group,
+                    Stream.concat(track.members.stream(), track.target.stream()).toList());
+        } else if (track.target.equals(track.members) && !track.members.contains(server)) {
             List<String> target = new ArrayList<>(track.members);
             String leaver = target.set(random.nextInt(3), server);
-            track.zones = withinZones ? Map.of(leaver, "z", server, "z") : Map.of();
+            track.zones = kind == Moves.SWAPS_WITHIN_ZONES ? Map.of(leaver, "z", server, "z") : Map.of();
             track.target = target;
             cluster.witnesses.put(
                     (long) group,

@@ -29,6 +29,16 @@ class ReplicationBurnTest {
         burn(seed -> ReplicationBurn.runWithinZones(seed, GROUPS, LENGTH));
     }
 
+    @Test
+    void doesTheSameWithFiveVoters() {
+        burn(seed -> ReplicationBurn.runWithFive(seed, GROUPS, LENGTH));
+    }
+
+    @Test
+    void doesTheSameWhileGroupsGrowAndShrink() {
+        burn(seed -> ReplicationBurn.runResizing(seed, GROUPS, LENGTH));
+    }
+
     private static void burn(LongFunction<ReplicationBurn.Result> run) {
         long first = Long.getLong("burn.first", 1);
         long seeds = Long.getLong("burn.seeds", 100);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,20 +39,66 @@ class ZoneMoveTest {
 
     @Test
     void theZoneOfTheMoveNeitherWritesNorReadsAlone() {
-        RegisterCluster cluster = new RegisterCluster(5);
-        beginMove(cluster, "a");
-        cluster.runUntil(() -> cluster.isSound("d", GROUP));
-        cluster.crash("e");
-        cluster.simulation.runFor(Duration.ofMillis(300));
-        assertThat(cluster.replica("a", GROUP).status().voters()).hasSize(4);
-        assertThat(cluster.leader(GROUP)).contains("a");
-        cluster.crash("b", "c");
+        boolean finished = false;
+        for (long micros = 0; !finished; micros += 250 + micros / 50) {
+            RegisterCluster cluster = new RegisterCluster(micros, 5, 4_096);
+            CompletableFuture<Void> move = beginMove(cluster, "a");
+            cluster.simulation.runFor(Duration.ofNanos(1_000 * micros));
+            finished = move.isDone();
+            cluster.crash("b", "c");
 
-        List<CompletableFuture<?>> calls = List.of(
-                cluster.replica("a", GROUP).confirmRead(),
-                cluster.replica("d", GROUP).confirmRead(),
-                cluster.replica("a", GROUP).propose(Register.write(8, 0)));
-        assertThat(calls).allSatisfy(call -> assertThat(cluster.failureOf(call)).isNotNull());
+            List<CompletableFuture<?>> calls = Stream.of("a", "d")
+                    .map(name -> cluster.replica(name, GROUP))
+                    .filter(Objects::nonNull)
+                    .flatMap(replica -> Stream.<CompletableFuture<?>>of(
+                            replica.confirmRead(), replica.propose(Register.write(8, 0))))
+                    .toList();
+            assertThat(calls)
+                    .isNotEmpty()
+                    .allSatisfy(call -> assertThat(cluster.failureOf(call)).isNotNull());
+        }
+    }
+
+    /** The zones are a d g, b e and c f. In the last cases any two servers die, in place of a zone. */
+    @ParameterizedTest
+    @CsvSource({
+        "a b c, a b c d e, a d",
+        "a b c, a b c d e, b e",
+        "a b c, a b c d e, c",
+        "a b c d e, a b c, a d",
+        "a b c d e, a b c, b e",
+        "a b c d e, a b c, c",
+        "a b c d e, a b c g e, a d g",
+        "a b c d e, a b c g e, b e",
+        "a b c d e, g b c d e, a d g",
+        "a b c d e, a b c f e, a d",
+        "a b c d e, a b c f e, c f",
+        "a b c d e, a b c g e, a b",
+        "a b c d e, a b c g e, b g",
+        "a b c d e, a b c g e, c d"
+    })
+    void norDoesItStrandAGroupOfFiveOrOneThatGrowsOrShrinks(String before, String after, String zone) {
+        List<String> lost = List.of(zone.split(" "));
+        Map<String, String> zones = Map.of("a", "x", "d", "x", "g", "x", "b", "y", "e", "y", "c", "z", "f", "z");
+        boolean finished = false;
+        for (long micros = 0; !finished; micros += 1_000 + micros / 20) {
+            RegisterCluster cluster = new RegisterCluster(micros, 8, 4_096);
+            cluster.create(GROUP, before.split(" "));
+            cluster.write("a", GROUP, 7);
+            cluster.simulation.runFor(Duration.ofMillis(500));
+            cluster.witnesses.put(GROUP, cluster.names.subList(0, 7));
+            CompletableFuture<Void> move =
+                    cluster.on("h").place(GROUP, cluster.names, List.of(after.split(" ")), zones, SILENCE);
+            cluster.simulation.runFor(Duration.ofNanos(1_000 * micros));
+            assertThat(move).isNotCompletedExceptionally();
+            finished = move.isDone();
+            lost.forEach(name -> cluster.machine(name).losePower());
+
+            cluster.write("h", GROUP, 8);
+            cluster.simulation.runFor(SILENCE.multipliedBy(2));
+            String leader = cluster.leader(GROUP).orElseThrow();
+            assertThat(cluster.replica(leader, GROUP).status().voters()).doesNotContainAnyElementsOf(lost);
+        }
     }
 
     @Test

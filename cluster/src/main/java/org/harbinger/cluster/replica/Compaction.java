@@ -109,7 +109,7 @@ final class Compaction {
         SnapshotInfo place = SnapshotInfo.newBuilder()
                 .setIndex(index)
                 .setTerm(replica.core.termAt(index))
-                .setMembers(RaftModels.membership(replica.core.state.committedGroupMembers()))
+                .setMembers(replica.core.committed().stored())
                 .build();
         RaftLog log = replica.core.state.log();
         log.setSnapshot(RaftModels.snapshotEntry(place), Math.max(log.snapshotIndex(), index - KEEP_COVERED_ENTRIES));

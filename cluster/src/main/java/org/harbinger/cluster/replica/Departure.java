@@ -7,12 +7,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.cluster.GroupStatus;
-import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.LeaderRequest;
 
 /**
- * What a server waits for before its process ends: that others lead its groups, and that they have dropped any voter that
- * is silent, for which its {@link Gate} would otherwise wait at the next start.
+ * What a server waits for before its process ends: that others lead its groups, and that they have dropped any silent
+ * voters, for which its {@link Gate} would otherwise wait at the next start.
  */
 final class Departure {
     private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
@@ -71,8 +70,12 @@ final class Departure {
 
     private boolean awaitsRemoval(Replica replica) {
         List<String> voters = replica.committedVoters();
-        return replica.isSound()
-                && voters.size() >= Replicas.MAX_VOTERS
-                && voters.stream().filter(unanswered::contains).count() == 1;
+        int silent = (int) voters.stream().filter(unanswered::contains).count();
+        return replica.isSound() && 2 * silent < voters.size() && blocksRestart(voters.size(), silent);
+    }
+
+    /** Whether the silent voters and one that restarts would be a majority, which keeps that one behind its gate. */
+    static boolean blocksRestart(int voters, int silent) {
+        return silent > 0 && 2 * (silent + 1) > voters;
     }
 }

@@ -1,15 +1,17 @@
 package org.harbinger.cluster.replica;
 
-import io.microraft.RaftEndpoint;
 import io.microraft.RaftRole;
+import io.microraft.impl.state.CandidateState;
+import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.wire.Ballot;
 import org.harbinger.cluster.wire.Candidacy;
 import org.harbinger.cluster.wire.Envelope;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who may vote and stand, who goes first, and how a leader hands over.
  *
- * <p>A leader whose frames queue up is never silent, and yet confirms no read in time. Two followers that both find so
- * agree by a pre-vote, and one takes over as if it had been asked to. Until then both go on following.
+ * <p>A leader whose frames queue up is never silent, and yet confirms no read in time. Followers that find so agree by a
+ * pre-vote, and once they are a quorum one takes over as if it had been asked to. Until then they go on following.
  */
 final class Elections {
     /** Between the turns of voters that would otherwise stand at the same instant, and split the vote. */
@@ -33,6 +35,14 @@ final class Elections {
     private long quietUntilNanos;
     private @Nullable Seat successor;
     private long handoverTick;
+
+    /** Who has granted the vote or pre-vote that MicroRaft keeps in {@link #tallied}. */
+    private final Set<Seat> supporters = new HashSet<>();
+
+    private @Nullable CandidateState tallied;
+
+    /** Who has found the present leader late too. */
+    private final Set<Seat> seconders = new HashSet<>();
 
     Elections(Replica replica) {
         this.replica = replica;
@@ -62,10 +72,11 @@ final class Elections {
         }
     }
 
-    /** Asks the other follower whether it finds the leader late too. Call on each tick. */
+    /** Asks the other followers whether they find the leader late too. Call on each tick. */
     void tick() {
         Seat leader = lateLeader();
         if (leader == null) {
+            seconders.clear();
             return;
         }
         replica.server.rounds().slowServers.note(leader.server());
@@ -93,11 +104,8 @@ final class Elections {
         return supports;
     }
 
-    /** Null among four voters, whose leader does not answer every follower. */
     private @Nullable Seat lateLeader() {
-        return replica.reads.isLeaderLate()
-                        && replica.core.state.role() == RaftRole.FOLLOWER
-                        && !replica.core.hasFourVoters()
+        return replica.reads.isLeaderLate() && replica.core.state.role() == RaftRole.FOLLOWER
                 ? (Seat) replica.core.state.leader()
                 : null;
     }
@@ -124,14 +132,38 @@ final class Elections {
         if (in.getBallot().getPreVote() && in.getTerm() > replica.core.state.term() + 1) {
             replica.core.node.toFollower(in.getTerm());
         } else if (late != null && seconded) {
-            onSupport(Messages.takeOver(
-                    late, replica.address(late, replica.envelope().setTakeOver(replica.core.last()))));
+            seconders.add(voter);
+            if (isQuorumWith(seconders)) {
+                onSupport(Messages.takeOver(
+                        late, replica.address(late, replica.envelope().setTakeOver(replica.core.last()))));
+            }
+        } else if (in.getBallot().getGranted()) {
+            tally(voter, in);
         } else {
             onSupport(Messages.ballot(voter, in));
-            if (replica.core.isPairedWith(voter)) {
-                onSupport(Messages.ballot(Seat.VACANT, in));
-            }
         }
+    }
+
+    /** MicroRaft sees no granted ballot until a quorum has given one, and then it sees one from every voter. */
+    private void tally(Seat voter, Envelope in) {
+        RaftState state = replica.core.state;
+        boolean preVote = in.getBallot().getPreVote();
+        CandidateState candidacy = preVote ? state.preCandidateState() : state.candidateState();
+        if (candidacy == null || in.getTerm() != state.term() + (preVote ? 1 : 0)) {
+            return;
+        }
+        if (!candidacy.equals(tallied)) {
+            tallied = candidacy;
+            supporters.clear();
+        }
+        supporters.add(voter);
+        if (isQuorumWith(supporters)) {
+            replica.core.otherVoters().forEach(each -> onSupport(Messages.ballot(each, in)));
+        }
+    }
+
+    private boolean isQuorumWith(Set<Seat> others) {
+        return replica.core.latest().isQuorum(voter -> voter.equals(replica.seat) || others.contains(voter));
     }
 
     /** A ballot or a leader's request to take over, either of which can make this replica a candidate or a leader. */
@@ -155,9 +187,9 @@ final class Elections {
         if (replica.core.state.leader() instanceof Seat leader
                 && leader.server().equals(server)
                 && replica.core.state.role() == RaftRole.FOLLOWER) {
-            List<RaftEndpoint> survivors = voters();
+            List<Seat> survivors = new ArrayList<>(voters());
             survivors.remove(leader);
-            Collections.rotate(survivors, Long.hashCode(replica.id() / Replicas.MAX_VOTERS));
+            Collections.rotate(survivors, Long.hashCode(replica.id() / voters().size()));
             replica.server.rounds().stalls.note(replica.server.nowNanos());
             replica.core.forgetLeader();
             standInTurn(turnAmong(survivors));
@@ -187,7 +219,6 @@ final class Elections {
      */
     void handOverIfHarmless(String server) {
         boolean allHeard = replica.core.state.remoteMembers().stream()
-                .filter(member -> !member.equals(Seat.VACANT))
                 .allMatch(member -> replica.followers.silentTicks((Seat) member) <= HEARD_TICKS);
         if (allHeard && !replica.server.rounds().slowServers.contains(server)) {
             handOverToAny(voter -> voter.server().equals(server));
@@ -215,13 +246,11 @@ final class Elections {
         }
     }
 
-    private List<RaftEndpoint> voters() {
-        List<RaftEndpoint> voters = new ArrayList<>(replica.core.state.votingMembers());
-        voters.remove(Seat.VACANT);
-        return voters;
+    private List<Seat> voters() {
+        return replica.core.latest().voters();
     }
 
-    private int turnAmong(List<RaftEndpoint> voters) {
+    private int turnAmong(List<Seat> voters) {
         return Math.max(0, voters.indexOf(replica.seat));
     }
 

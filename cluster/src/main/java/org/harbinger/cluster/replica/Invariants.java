@@ -24,8 +24,10 @@ final class Invariants {
         require(state.lastApplied() <= state.commitIndex(), "it applied an entry that is not committed");
         require(state.commitIndex() <= core.lastIndex(), "it lacks a committed entry");
         require(replica.store.lastIndex() == core.lastIndex(), "its stored log differs from the one in use");
-        require(core.voterCount() <= Replicas.MAX_VOTERS + 1, "it has too many voters");
-        require(2 * state.logReplicationQuorumSize() > core.voterCount(), "it would commit without a majority");
+        require(core.latest().newVoters().size() <= Replicas.LARGEST_SIZE, "it has too many voters");
+        require(
+                core.latest().index() == state.effectiveGroupMembers().getLogIndex(),
+                "it has lost track of its members");
         require(!core.isLeader() || replica.gate.isOpen(), "it leads from behind its restart gate");
         require(!core.isLeader() || state.isVotingMember(replica.seat), "it leads without being a voter");
         term = state.term();

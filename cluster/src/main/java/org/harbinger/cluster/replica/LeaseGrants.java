@@ -87,7 +87,7 @@ final class LeaseGrants {
     }
 
     private void inherit(RaftEndpoint member, long firstIndex) {
-        if (member instanceof Seat seat && !seat.equals(replica.seat) && !seat.equals(Seat.VACANT)) {
+        if (member instanceof Seat seat && !seat.equals(replica.seat)) {
             Holder holder = new Holder(replica.server.nowNanos());
             holder.untilNanos += HONOUR_NANOS;
             holder.inherited = true;

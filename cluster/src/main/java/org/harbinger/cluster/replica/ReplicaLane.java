@@ -231,6 +231,8 @@ final class ReplicaLane {
                             .build());
         } else if (in.hasAppend() || in.hasOffer()) {
             send(fromServer, answer.setMissing(true).build());
+        } else if (in.hasStepDown()) {
+            send(fromServer, answer.setSteppedDown(in.getStepDown()).build());
         }
     }
 

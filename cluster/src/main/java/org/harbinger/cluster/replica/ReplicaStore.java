@@ -15,6 +15,7 @@ import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.EntryRun;
 import org.harbinger.cluster.wire.LogRecord;
+import org.harbinger.cluster.wire.Member;
 import org.harbinger.cluster.wire.ReplicaState;
 import org.harbinger.cluster.wire.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
@@ -131,6 +132,16 @@ final class ReplicaStore implements RaftStore {
     void markSettled(long index) {
         if (index > settledIndex()) {
             save(state.toBuilder().setSettledIndex(index));
+        }
+    }
+
+    List<Member> fenced() {
+        return state.getFencedList();
+    }
+
+    void setFenced(List<Member> members) {
+        if (!members.equals(fenced())) {
+            save(state.toBuilder().clearFenced().addAllFenced(members));
         }
     }
 

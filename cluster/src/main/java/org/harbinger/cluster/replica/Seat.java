@@ -8,13 +8,6 @@ import org.harbinger.cluster.wire.Member;
  * later seat of the same server has a higher id.
  */
 record Seat(String server, long id) implements RaftEndpoint {
-    /**
-     * A fifth voter that never answers. MicroRaft would commit on two of four, so it is shown this one beside them, and
-     * then needs three for everything, but see {@link StayingPair}. Only {@link RaftModels} adds it, and it is
-     * never stored or sent.
-     */
-    static final Seat VACANT = new Seat("", -1);
-
     static Seat of(Member member) {
         return new Seat(member.getServer(), member.getId());
     }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.harbinger.cluster.GroupStatus;
-import org.harbinger.cluster.Replicas;
 import org.jspecify.annotations.Nullable;
 
 /** Describes a replica, and says why it waits. */
@@ -15,14 +14,11 @@ final class Statuses {
 
     static GroupStatus of(Replica replica) {
         RaftState state = replica.core.state;
-        List<String> voters = new ArrayList<>(Replicas.MAX_VOTERS);
+        List<String> voters = new ArrayList<>(state.votingMemberCount());
         List<String> learners = new ArrayList<>(0);
         List<String> lagging = new ArrayList<>(0);
         for (RaftEndpoint member : state.members()) {
             Seat seat = (Seat) member;
-            if (seat.equals(Seat.VACANT)) {
-                continue;
-            }
             (state.isVotingMember(seat) ? voters : learners).add(seat.server());
             if (replica.core.isLeader() && !seat.equals(replica.seat) && !replica.followers.isCaughtUp(seat)) {
                 lagging.add(seat.server());

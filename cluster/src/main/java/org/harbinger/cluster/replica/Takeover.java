@@ -113,6 +113,7 @@ final class Takeover {
                 .setState(before.toBuilder()
                         .setTerm(term)
                         .clearVotedFor()
+                        .clearFenced()
                         .setIncomplete(false)
                         .clearSupersededBy()
                         .setMemberId(self.getId())
@@ -124,8 +125,6 @@ final class Takeover {
         contents.addEntries(Entry.newBuilder()
                 .setTerm(term)
                 .setChange(MembershipChange.newBuilder()
-                        .setKind(MembershipChange.Kind.PROMOTE)
-                        .setSubject(self)
                         .setResult(Membership.newBuilder().setIndex(startIndex).addVoters(self))));
         if (!request.getFirstCommand().isEmpty()) {
             contents.addEntries(Entry.newBuilder().setTerm(term).setCommand(request.getFirstCommand()));

@@ -19,7 +19,7 @@ public final class Checkpoints {
      * somewhere, and MicroRaft never takes its short cut of making a lone founder leader as soon as it starts.
      */
     public static Checkpoint empty(Charter charter, long memberId, boolean incomplete) {
-        Membership.Builder founders = Membership.newBuilder().setIndex(1);
+        Membership.Builder founders = Membership.newBuilder().setIndex(1).setSize(charter.getFoundersCount());
         charter.getFoundersList()
                 .forEach(server -> founders.addVoters(Member.newBuilder().setServer(server)));
         return Checkpoint.newBuilder()
