@@ -1,6 +1,7 @@
 package org.harbinger.field.scenario;
 
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
@@ -10,8 +11,17 @@ public sealed interface Event {
     /** When it begins, in scenario time. */
     long atMillis();
 
-    /** A front takes {@code overMillis} to cross its sensors, and stays with each for {@code lastsMillis}. */
-    record Storm(long atMillis, int sensors, long overMillis, long lastsMillis) implements Event {}
+    /**
+     * A front takes {@code overMillis} to cross its sensors, and stays with each for {@code lastsMillis}.
+     *
+     * @param reachesMillis the kinds that it moves, and how long after the front; if empty, every kind at once
+     */
+    record Storm(long atMillis, int sensors, long overMillis, long lastsMillis, Map<String, Long> reachesMillis)
+            implements Event {
+        public Storm(long atMillis, int sensors, long overMillis, long lastsMillis) {
+            this(atMillis, sensors, overMillis, lastsMillis, Map.of());
+        }
+    }
 
     /** Bursts of near-identical queries around one place. A single burst has {@code lastsMillis == repeatEveryMillis}. */
     record Herd(

@@ -109,7 +109,8 @@ public record Scenario(
                                         storm.atMillis(),
                                         scaled.applyAsInt(storm.sensors()),
                                         storm.overMillis(),
-                                        storm.lastsMillis())
+                                        storm.lastsMillis(),
+                                        storm.reachesMillis())
                                 : event)
                         .toList());
     }

@@ -227,9 +227,13 @@ final class ScenarioReader {
         Section body = event.section(types.getFirst());
         return switch (types.getFirst()) {
             case "storm" -> {
-                body.allowing("sensors", "over", "lasts");
+                body.allowing("sensors", "over", "lasts", "reaches");
                 yield new Event.Storm(
-                        at, body.count("sensors", 1, sensors), body.millis("over"), body.positiveMillis("lasts"));
+                        at,
+                        body.count("sensors", 1, sensors),
+                        body.millis("over"),
+                        body.positiveMillis("lasts"),
+                        byKind(body, "reaches", kinds, Section::millis));
             }
             case "jump" -> {
                 body.allowing("sensors", "over", "lasts");

@@ -1,6 +1,7 @@
 package org.harbinger.field.world;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.trace.Nature;
@@ -12,7 +13,13 @@ public final class Storm {
 
     private static final long RISE_STEP_MILLIS = 2_000;
 
+    private static final long NEVER = -1;
+
     private final Event.Storm event;
+    /** By kind: how long after the front its sensors move, or {@link #NEVER}. */
+    private final long[] delaysMillis;
+
+    private final long endMillis;
     private final City city;
     private final Luck luck;
     private final float centreEast;
@@ -28,10 +35,15 @@ public final class Storm {
     private final boolean concentrationRises;
     private final double levelRise;
 
-    Storm(Event.Storm event, City city, Luck luck) {
+    Storm(Event.Storm event, List<String> kinds, City city, Luck luck) {
+        long unlisted = event.reachesMillis().isEmpty() ? 0 : NEVER;
+        delaysMillis = kinds.stream()
+                .mapToLong(kind -> event.reachesMillis().getOrDefault(kind, unlisted))
+                .toArray();
         this.event = event;
         this.city = city;
         this.luck = luck;
+        endMillis = endMillisAfter(Arrays.stream(delaysMillis).max().orElseThrow());
         RandomGenerator random = luck.about("shape").stream(0, 0);
         int centre = random.nextInt(city.initialSensors());
         centreEast = city.eastMeters(centre);
@@ -61,19 +73,30 @@ public final class Storm {
 
     /** Whether the front ever reaches this sensor. */
     public boolean covers(int sensor) {
-        return distanceSquared(sensor) <= radiusSquared;
+        return distanceSquared(sensor) <= radiusSquared && delaysMillis[city.kind(sensor)] != NEVER;
     }
 
     /** When the front reaches a sensor that it covers. */
     public long arrivalMillis(int sensor) {
         double along = (city.eastMeters(sensor) - centreEast) * headingEast
                 + (city.northMeters(sensor) - centreNorth) * headingNorth;
-        return event.atMillis() + (long) (event.overMillis() * Math.clamp(along + 0.5, 0, 1));
+        return event.atMillis()
+                + delaysMillis[city.kind(sensor)]
+                + (long) (event.overMillis() * Math.clamp(along + 0.5, 0, 1));
     }
 
     /** When the last trace of the storm is gone. */
     public long endMillis() {
-        return event.atMillis() + event.overMillis() + event.lastsMillis() + RISE_MILLIS;
+        return endMillis;
+    }
+
+    /** The same for the kind of a sensor that it covers. */
+    public long endMillis(int sensor) {
+        return endMillisAfter(delaysMillis[city.kind(sensor)]);
+    }
+
+    private long endMillisAfter(long delayMillis) {
+        return event.atMillis() + delayMillis + event.overMillis() + event.lastsMillis() + RISE_MILLIS;
     }
 
     /** The next time after this at which the storm may change what the sensor reads; the largest long if never. */

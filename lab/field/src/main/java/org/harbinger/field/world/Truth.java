@@ -38,7 +38,7 @@ public final class Truth {
         this.polls = luck.about("polls");
         List<Event.Storm> events = scenario.events(Event.Storm.class);
         this.storms = IntStream.range(0, events.size())
-                .mapToObj(n -> new Storm(events.get(n), city, luck.about("storm " + n)))
+                .mapToObj(n -> new Storm(events.get(n), scenario.kinds(), city, luck.about("storm " + n)))
                 .toArray(Storm[]::new);
         this.copies = new Copies(scenario, city, traces, luck.stream(0, 0));
         this.jumps = Jumps.plan(scenario, city, this, luck.about("jumps"));
@@ -122,7 +122,7 @@ public final class Truth {
 
     /** Puts an unplanned storm in place of all others. Only this process knows of it, so no run with one is scored. */
     public void startStorm(Event.Storm event) {
-        storms = new Storm[] {new Storm(event, city, moments.about("storm at " + event.atMillis()))};
+        storms = new Storm[] {new Storm(event, scenario.kinds(), city, moments.about("storm at " + event.atMillis()))};
     }
 
     /** The scenario's jumps, in order of time. */

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.field.Scenarios;
+import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.junit.jupiter.api.Test;
 
@@ -109,6 +112,21 @@ class WorldTest {
                         .filter(s -> storm.covers(s) && CITY.kindName(s).equals("river-gauge"))
                         .mapToDouble(s -> TRUTH.value(s, 20 * MINUTE) - calm.value(s, 20 * MINUTE)))
                 .allMatch(rise -> rise.isNaN() || (rise > 0.33 && rise < 2.67));
+    }
+
+    @Test
+    void aStormMayReachOnlySomeKindsAndEachInItsOwnTime() {
+        Map<String, Long> reaches = Map.of("air-monitor", 0L, "river-gauge", 5 * MINUTE);
+        Scenario partial = SCENARIO.withEvents(List.of(new Event.Storm(MINUTE, 2000, MINUTE, 3 * MINUTE, reaches)));
+        Truth stormy = new Truth(partial, CITY, WORLD.traces());
+        Truth calm = new Truth(SCENARIO.withEvents(List.of()), CITY, WORLD.traces());
+        LongFunction<Stream<String>> shiftedKinds = t -> sensors()
+                .filter(s -> Double.compare(stormy.value(s, t), calm.value(s, t)) != 0)
+                .mapToObj(CITY::kindName);
+
+        assertThat(shiftedKinds.apply(3 * MINUTE)).containsOnly("air-monitor");
+        assertThat(shiftedKinds.apply(8 * MINUTE)).containsOnly("river-gauge");
+        assertThat(shiftedKinds.apply(stormy.storms().getFirst().endMillis())).isEmpty();
     }
 
     @Test

@@ -107,6 +107,14 @@ public final class ReportFiles {
                         .put("unchecked", own.unchecked().fraction())
                         .put("calibration_error", measured(own.calibrationError(Score.Period.WHOLE_RUN)))
                         .put("storm_calibration_error", measured(own.calibrationError(Score.Period.STORM)))
+                        .put(
+                                "storm_arriving_calibration_error",
+                                measured(own.calibrationError(Score.Period.STORM_ARRIVING)))
+                        .put(
+                                "storm_leaving_calibration_error",
+                                measured(own.calibrationError(Score.Period.STORM_LEAVING)))
+                        .put("storm_rejected", own.storm().rejected().fraction())
+                        .put("storm_unchecked", own.storm().unchecked().fraction())
                         .put("tail_wrong", own.tail().part())
                         .put("tail_stated", own.tail().whole()));
         root.putObject("verification")

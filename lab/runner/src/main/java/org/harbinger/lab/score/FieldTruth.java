@@ -6,6 +6,7 @@ import org.harbinger.field.world.Storm;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.Truth;
 import org.harbinger.field.world.World;
+import org.jspecify.annotations.Nullable;
 
 /** The field's true values, in Unix time. Each is kept for as long as it holds. Not thread-safe. */
 public final class FieldTruth implements GroundTruth {
@@ -47,14 +48,26 @@ public final class FieldTruth implements GroundTruth {
 
     @Override
     public long stormAgeMillis(int sensor, long timeMillis) {
+        Storm storm = stormOver(sensor, timeMillis);
+        return storm == null ? -1 : timeline.scenarioMillis(timeMillis) - storm.arrivalMillis(sensor);
+    }
+
+    @Override
+    public boolean isStormLeaving(int sensor, long timeMillis) {
+        Storm storm = stormOver(sensor, timeMillis);
+        return storm != null
+                && stormAgeMillis(sensor, timeMillis) >= storm.event().lastsMillis();
+    }
+
+    private @Nullable Storm stormOver(int sensor, long timeMillis) {
         long now = timeline.scenarioMillis(timeMillis);
         for (int at = 0; at < storms.size(); at++) {
             Storm storm = storms.get(at);
-            if (now < storm.endMillis() && storm.covers(sensor) && now >= storm.arrivalMillis(sensor)) {
-                return now - storm.arrivalMillis(sensor);
+            if (now < storm.endMillis(sensor) && storm.covers(sensor) && now >= storm.arrivalMillis(sensor)) {
+                return storm;
             }
         }
-        return -1;
+        return null;
     }
 
     /** The way back is a jump too, so a sensor stays out for as long again. */

@@ -14,6 +14,11 @@ public interface GroundTruth {
     /** How long ago a storm's front reached the sensor; negative if no storm is over it. */
     long stormAgeMillis(int sensor, long timeMillis);
 
+    /** Whether the storm that is over a sensor has begun to leave it. */
+    default boolean isStormLeaving(int sensor, long timeMillis) {
+        return false;
+    }
+
     /** Whether the sensor is away on a jump, or lately back, and so left out of the gates. */
     default boolean isJumping(int sensor, long timeMillis) {
         return false;

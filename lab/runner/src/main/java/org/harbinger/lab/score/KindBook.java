@@ -26,6 +26,7 @@ final class KindBook {
     private long tailErrors;
     private double statedTailErrors;
     private Share unchecked = Share.NONE;
+    private Score.InStorm storm = Score.InStorm.NONE;
 
     KindBook(int sensorCount) {
         this.sensorCount = sensorCount;
@@ -47,6 +48,10 @@ final class KindBook {
 
     void addUnchecked(double share) {
         unchecked = unchecked.plus(new Share(share, 1));
+    }
+
+    void addStorm(Share rejected, Share unchecked) {
+        storm = storm.plus(new Score.InStorm(rejected, unchecked));
     }
 
     int[] nextCases(Range range) {
@@ -82,7 +87,7 @@ final class KindBook {
         }
 
         ErrorSums all = hours.values().stream().reduce(ErrorSums.NONE, ErrorSums::plus);
-        return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors));
+        return new Score.OfKind(all, unchecked, errors, new Share((double) tailErrors, statedTailErrors), storm);
     }
 
     List<Slice> slices(String kind) {

@@ -18,10 +18,28 @@ public record Score(
     /** The cases over which calibration is judged. */
     public enum Period {
         WHOLE_RUN,
+        /** Storm sensors, in their first minute behind the front. */
+        STORM_ARRIVING,
         /** Storm sensors, from two minutes after the front. */
         STORM,
+        /** Storm sensors, from when the storm begins to leave each until its last trace is gone. */
+        STORM_LEAVING,
         FIRST_MINUTE_AFTER_OUTAGE,
         TEN_MINUTES_AFTER_OUTAGE
+    }
+
+    /**
+     * How a kind's storm sensors were labelled.
+     *
+     * @param rejected of the true matches in listings, from a minute after the front
+     * @param unchecked of those in answers, from two minutes after the front
+     */
+    public record InStorm(Share rejected, Share unchecked) {
+        public static final InStorm NONE = new InStorm(Share.NONE, Share.NONE);
+
+        InStorm plus(InStorm other) {
+            return new InStorm(rejected.plus(other.rejected), unchecked.plus(other.unchecked));
+        }
     }
 
     /**
@@ -31,7 +49,8 @@ public record Score(
      *
      * @param tail among forecasts that state under a 1% chance of being wrong, the wrong ones over the stated number
      */
-    public record OfKind(ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail) {
+    public record OfKind(
+            ErrorSums errors, Share unchecked, Map<Period, Calibration> calibration, Share tail, InStorm storm) {
         /** NaN if there were too few cases. */
         public double calibrationError(Period period) {
             Calibration own = calibration.get(period);
@@ -41,7 +60,12 @@ public record Score(
         private OfKind plus(OfKind other) {
             Map<Period, Calibration> both = new TreeMap<>(calibration);
             other.calibration.forEach((period, bins) -> both.merge(period, bins, Calibration::plus));
-            return new OfKind(errors.plus(other.errors), unchecked.plus(other.unchecked), both, tail.plus(other.tail));
+            return new OfKind(
+                    errors.plus(other.errors),
+                    unchecked.plus(other.unchecked),
+                    both,
+                    tail.plus(other.tail),
+                    storm.plus(other.storm));
         }
     }
 

@@ -141,15 +141,27 @@ public final class Scorer {
 
         /** Returns how many sensors share the query's weight. */
         private int markListing() {
+            int stormMatches = 0;
+            int rejected = 0;
             for (int sensor : scope().certain()) {
                 int entry = statement.entryOf(sensor);
                 double value = scoredValue(sensor, entry);
                 if (!Double.isNaN(value)) {
                     boolean matching = query.range().contains(value);
                     tally(sensor, entry, matching, matching);
+                    if (matching && truth.stormAgeMillis(sensor, statement.sentMillis(entry)) >= MINUTE_MILLIS) {
+                        stormMatches++;
+                        rejected += entry == Statement.ABSENT || statement.label(entry) == Label.REJECTED ? 1 : 0;
+                    }
                 }
             }
+            book.addStorm(weighed(rejected, stormMatches, all.sensors()), Share.NONE);
             return all.sensors();
+        }
+
+        /** The query's weight of 1 is spread over so many sensors. */
+        private static Share weighed(int part, int whole, int spread) {
+            return new Share(Share.of(part, spread), Share.of(whole, spread));
         }
 
         /** A claimed sensor that is left out takes its place in the answer with it, so one match fewer is wanted. */
@@ -232,6 +244,9 @@ public final class Scorer {
             int[] nextCases = book.nextCases(query.range());
             int live = 0;
             int unchecked = 0;
+            int stormy = 0;
+            int stormyUnchecked = 0;
+            int scored = 0;
             for (int entry = 0; entry < statement.size(); entry++) {
                 int sensor = statement.sensor(entry);
                 double value = scoredValue(sensor, entry);
@@ -240,15 +255,21 @@ public final class Scorer {
                 }
                 long sentMillis = statement.sentMillis(entry);
                 long stormAgeMillis = truth.stormAgeMillis(sensor, sentMillis);
+                int abstained = statement.label(entry) == Label.UNCHECKED ? 1 : 0;
+                scored++;
                 if (stormAgeMillis < 0) {
                     live++;
-                    unchecked += statement.label(entry) == Label.UNCHECKED ? 1 : 0;
+                    unchecked += abstained;
+                } else if (stormAgeMillis >= STORM_CALIBRATED_MILLIS) {
+                    stormy++;
+                    stormyUnchecked += abstained;
                 }
                 float probability = statement.probability(entry);
                 if (!Float.isNaN(probability) && KindBook.takeCase(nextCases, sensor, sentMillis - startMillis)) {
                     markCase(entry, query.range().contains(value), stormAgeMillis, sinceOutageMillis);
                 }
             }
+            book.addStorm(Share.NONE, weighed(stormyUnchecked, stormy, scored));
             if (faultless && live > 0) {
                 book.addUnchecked((double) unchecked / live);
             }
@@ -259,6 +280,12 @@ public final class Scorer {
             book.calibrate(Score.Period.WHOLE_RUN, probability, matched);
             if (stormAgeMillis >= STORM_CALIBRATED_MILLIS) {
                 book.calibrate(Score.Period.STORM, probability, matched);
+            }
+            if (0 <= stormAgeMillis && stormAgeMillis < MINUTE_MILLIS) {
+                book.calibrate(Score.Period.STORM_ARRIVING, probability, matched);
+            }
+            if (stormAgeMillis >= 0 && truth.isStormLeaving(statement.sensor(entry), statement.sentMillis(entry))) {
+                book.calibrate(Score.Period.STORM_LEAVING, probability, matched);
             }
             if (sinceOutageMillis < MINUTE_MILLIS) {
                 book.calibrate(Score.Period.FIRST_MINUTE_AFTER_OUTAGE, probability, matched);

@@ -23,8 +23,8 @@ import org.harbinger.lab.score.Score;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A scenario's replay beside what its gates and targets are measured against: {@code poll}, and for a herd, an outage or
- * a lost server a twin run in which bursts are small, no app has a key of its own and nothing fails.
+ * A scenario's replay beside what its gates and targets are measured against: {@code poll}, and for a storm, a herd, an
+ * outage or a lost server a twin run with no storm, in which bursts are small, no app has a key of its own and nothing fails.
  */
 public final class Stress {
     /** A target as {@code report.json} has it. */
@@ -62,6 +62,7 @@ public final class Stress {
                         .orElseThrow()))
                 .toList();
         boolean twinned = !scenario.events(Event.Herd.class).isEmpty()
+                || !scenario.events(Event.Storm.class).isEmpty()
                 || scenario.events(Event.Fault.class).stream()
                         .anyMatch(fault -> Loss.isLoss(fault) || fault.isOutage());
         var twin = twinned
@@ -80,6 +81,7 @@ public final class Stress {
     private static Scenario mild(Scenario scenario) {
         return scenario.withLines(line -> line.app().isEmpty())
                 .withEvents(scenario.events().stream()
+                        .filter(event -> !(event instanceof Event.Storm))
                         .map(event -> event instanceof Event.Herd herd ? herd.withQueries(Targets.TWIN_BURST) : event)
                         .toList());
     }
@@ -115,8 +117,9 @@ public final class Stress {
                 .put("targets", targets.stream().map(Target::of).toList())
                 .put("targets_met", passed());
         StressText findings = new StressText();
-        findings.contacts(report.contacts().byMinute());
+        findings.contacts("Contacts", report.contacts().byMinute());
         if (twin != null) {
+            findings.contacts("The twin's", twin.report().contacts().byMinute());
             twin.files().write(folder.resolve("twin"));
             count(files, findings, "herded", run.herded(), twin.herded());
             count(files, findings, "orphaned", run.orphaned(), twin.orphaned());

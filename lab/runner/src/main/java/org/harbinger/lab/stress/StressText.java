@@ -11,8 +11,8 @@ import org.harbinger.lab.score.Score;
 final class StressText {
     private final Formatter out = new Formatter(new StringBuilder(), Locale.ROOT);
 
-    void contacts(List<Integer> byMinute) {
-        out.format("Contacts by minute: %s%n", byMinute);
+    void contacts(String title, List<Integer> byMinute) {
+        out.format("%s by minute: %s%n", title, byMinute);
     }
 
     void count(String title, Tap.Count count) {

@@ -1,7 +1,6 @@
 package org.harbinger.lab.stress;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
@@ -15,6 +14,7 @@ import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.JumpBook;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
+import org.harbinger.lab.score.Share;
 import org.harbinger.lab.score.Slice;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,7 @@ final class Targets {
 
     private static final long MINUTE_MILLIS = 60_000;
     /** A storm may cost this many contacts in a minute for each sensor that it covers. */
-    private static final double STORM_CONTACTS_PER_SENSOR = 0.2;
+    private static final double STORM_CONTACTS_PER_SENSOR = 0.1;
 
     private static final int LEAST_ORPHANED = 50_000;
     private static final int REPORTED_WITHIN_SECONDS = 10;
@@ -43,11 +43,13 @@ final class Targets {
     static List<Limit> of(World world, TappedReplay.Outcome run, TappedReplay.@Nullable Outcome twin, Score poll) {
         Targets all = new Targets(world, run.report(), poll);
         Scenario scenario = world.scenario();
-        scenario.events(Event.Storm.class).stream().findFirst().ifPresent(all::judgeStorm);
         if (!scenario.events(Event.Jump.class).isEmpty()) {
             all.judgeJumps();
         }
         if (twin != null) {
+            scenario.events(Event.Storm.class).stream()
+                    .findFirst()
+                    .ifPresent(storm -> all.judgeStorm(storm, twin.report()));
             if (run.herded() != null && twin.herded() != null) {
                 all.judgeHerd(run.herded(), twin.herded());
             }
@@ -62,24 +64,36 @@ final class Targets {
         return all.targets;
     }
 
-    /** Calm is the cheapest whole minute before the front. A front within a minute is charged both that it touches. */
-    private void judgeStorm(Event.Storm storm) {
-        List<Integer> byMinute = report.contacts().byMinute();
-        int first = (int) (storm.atMillis() / MINUTE_MILLIS);
-        int last = (int) Math.ceilDiv(storm.atMillis(), MINUTE_MILLIS);
-        double aboveCalm = Double.NaN;
-        if (first > 0 && last < byMinute.size()) {
-            int calm = Collections.min(byMinute.subList(0, first));
-            aboveCalm = Math.max(
-                    Collections.max(byMinute.subList(first, byMinute.size())) - calm,
-                    byMinute.subList(first, last + 1).stream()
-                            .mapToInt(count -> count - calm)
-                            .sum());
-        }
-        add("storm", "contacts above calm in any minute", aboveCalm, STORM_CONTACTS_PER_SENSOR * storm.sensors());
+    private void judgeStorm(Event.Storm storm, Report twin) {
+        List<Integer> ours = report.contacts().byMinute();
+        double worst = IntStream.range((int) (storm.atMillis() / MINUTE_MILLIS), ours.size())
+                .mapToDouble(
+                        minute -> ours.get(minute) - twin.contacts().byMinute().get(minute))
+                .max()
+                .orElse(Double.NaN);
+        add("storm", "contacts above the twin's in any minute", worst, STORM_CONTACTS_PER_SENSOR * storm.sensors());
         addGatewayLoad("storm");
-        addCalibration("storm, from 2 minutes", Score.Period.STORM);
+        Share unchecked = Share.NONE;
+        for (var entry : report.score().kinds().entrySet()) {
+            String kind = entry.getKey();
+            Score.OfKind score = entry.getValue();
+            if (storm.reachesMillis().isEmpty() || storm.reachesMillis().containsKey(kind)) {
+                add(
+                        "storm, from 1 minute, " + kind,
+                        "true matches rejected",
+                        measured(score.storm().rejected()),
+                        0.01);
+                targets.add(Gates.calibration("storm, from 2 minutes, " + kind, score, Score.Period.STORM));
+                targets.add(Gates.calibration("storm, as it leaves, " + kind, score, Score.Period.STORM_LEAVING));
+                unchecked = unchecked.plus(score.storm().unchecked());
+            }
+        }
+        add("storm, from 2 minutes", "storm sensors unchecked", measured(unchecked), 0.2);
         addSlices("storm", "slices failed from 5 minutes", Slice.Part.SETTLED_STORM);
+    }
+
+    private static double measured(Share share) {
+        return share.whole() > 0 ? share.fraction() : Double.NaN;
     }
 
     private void judgeHerd(Tap.Count herded, Tap.Count small) {

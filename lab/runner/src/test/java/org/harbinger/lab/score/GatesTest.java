@@ -26,7 +26,9 @@ class GatesTest {
                 .toList();
         ErrorSums all = hours.stream().map(Slice::errors).reduce(ErrorSums.NONE, ErrorSums::plus);
         return new Score(
-                Map.of("bay", new Score.OfKind(all, new Share(0, 1000), offBy(0), new Share(100, 100))),
+                Map.of(
+                        "bay",
+                        new Score.OfKind(all, new Share(0, 1000), offBy(0), new Share(100, 100), Score.InStorm.NONE)),
                 hours,
                 ALL,
                 ALL,
@@ -58,8 +60,8 @@ class GatesTest {
 
     @Test
     void failsAbstainingMiscalibrationThinTailsAndUnverifiedMatches() {
-        Score.OfKind poor =
-                new Score.OfKind(POLL.errorsOf("bay"), new Share(40, 1000), offBy(0.031), new Share(151, 100));
+        Score.OfKind poor = new Score.OfKind(
+                POLL.errorsOf("bay"), new Share(40, 1000), offBy(0.031), new Share(151, 100), Score.InStorm.NONE);
         Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100), List.of());
         assertThat(Gates.withoutPoll(score).failures())
                 .hasSize(4)
@@ -70,7 +72,7 @@ class GatesTest {
     @Test
     void passesNothingWithoutEvidence() {
         ErrorSums few = new ErrorSums(50, 50, 0, 50, 0);
-        Score.OfKind thin = new Score.OfKind(few, new Share(0, 50), Map.of(), new Share(0, 2));
+        Score.OfKind thin = new Score.OfKind(few, new Share(0, 50), Map.of(), new Share(0, 2), Score.InStorm.NONE);
         Score score = new Score(
                 Map.of("bay", thin),
                 List.of(new Slice("bay", Slice.Part.HOUR, 0, few)),

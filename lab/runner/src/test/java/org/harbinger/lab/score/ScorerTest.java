@@ -28,6 +28,7 @@ class ScorerTest implements GroundTruth {
     private final FaultLog faults = new FaultLog();
     private final Scorer scorer = new Scorer(new Roster(new Street()), this, contacts, faults, 0);
     private boolean justBack;
+    private boolean stormy;
 
     ScorerTest() {
         Arrays.fill(values, 9);
@@ -45,7 +46,12 @@ class ScorerTest implements GroundTruth {
 
     @Override
     public long stormAgeMillis(int sensor, long timeMillis) {
-        return -1;
+        return stormy && sensor < 4 ? timeMillis : -1;
+    }
+
+    @Override
+    public boolean isStormLeaving(int sensor, long timeMillis) {
+        return timeMillis >= 600_000;
     }
 
     private Score.OfKind docks() {
@@ -61,6 +67,19 @@ class ScorerTest implements GroundTruth {
         assertThat(docks().errors().missedShare()).isCloseTo((1 + 0.25) / (1 + 0.75), within(1e-9));
         assertThat(docks().errors().falseShare()).isCloseTo(1 / 3.0, within(1e-9));
         assertThat(docks().unchecked().fraction()).isEqualTo(0.25);
+    }
+
+    @Test
+    void judgesTheLabelsOfStormSensorsOnceTheFrontHasPassed() {
+        stormy = true;
+        Query listing = first(5, Mode.RELIABLE);
+        scorer.add(exchange(listing, 30_000, rejected(0), rejected(1), rejected(2), rejected(3), rejected(4)));
+        assertThat(docks().storm()).isEqualTo(Score.InStorm.NONE);
+
+        scorer.add(exchange(
+                listing, 130_000, rejected(0), unchecked(1, 0.3), unchecked(2, 0.6), predicted(3), rejected(4)));
+        assertThat(docks().storm().rejected().fraction()).isEqualTo(0.25);
+        assertThat(docks().storm().unchecked().fraction()).isEqualTo(0.5);
     }
 
     @Test
