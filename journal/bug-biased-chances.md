@@ -1,4 +1,4 @@
-# Stated chances were off for cold stores and falling rivers (partly fixed)
+# Stated chances were off for cold stores and falling rivers
 
 **How it showed.** Soon after a reading, cold stores crossed an edge far oftener than stated: 0.35 stated, 0.63 seen. Unsure forecasts of falling rivers were 0.12 to 0.23 too high.
 
@@ -15,7 +15,7 @@ Calibration error of 4,000 cold stores over eight hours, with quick training, wh
 
 The first three had a slower rate of learning. The last two were run only once, on the final code.
 
-**Still open.** The network still learns from early readings as if values jumped, so on a noiseless ramp that is read every minute or two it states 0.55 where 0.70
+**What was left.** The network still learns from early readings as if values jumped, so on a noiseless ramp that is read every minute or two it states 0.55 where 0.70
 is seen (0.29 and 0.58 before). Mending that changes what replicas learn, and kinds' trained models. In small river storms, which pass the gate, forecasts on readings
 of 20 to 120 s lag a fall by 0.09 to 0.16, and older ones by under 0.08. Looking 8 s ahead, and correcting young forecasts in full, did not help.
 
@@ -29,3 +29,14 @@ It also has no line for the least-asked places.
 **Test.** `OnsetTest`: one case, whose ratio was 0.51 without the fix, passes, and the other is expected to fail. No test shows the rivers' lag, or a warning that is missed.
 
 **Cost.** An unsure continuous forecast is made up to eight times in its first two minutes, with three curves each time.
+
+## Closed: learn by the same mixture that forecasts
+
+The second attempt had the right idea and the wrong weights. An even mixture teaches the network a first knot that is a compromise, while the forecast then applied other weights to it. Now there is one
+`Onset`. An early reading is scored under the mixture as it stands, by stretching its change to the first knot. The network takes the slope of that loss, and the weights take one step of
+expectation maximisation. Every early reading teaches them, where before only those with an asked edge did.
+
+That changes what replicas learn, so the weights are stored (version 5 of the forecast state), and only entries with rules 6 teach them. Trained models are unchanged, since history is marked at the knots.
+The case of `OnsetTest` that was expected to fail passes, with its seed and its limit of 0.06 as they were.
+
+The rivers' lag belongs to [the storm](storm-budget.md). That `harbinger quality` cannot count an error which no reading has met is no bug that code can mend, and the planner's manual states it as a limit.

@@ -44,7 +44,7 @@ In 8 of those the storm then ended, or went as far again.
 
 On the first three, the same gates failed before and after: `slices` and `abstaining` in the flood, and `abstaining` in the storm. When a storm moves only every third sensor, it draws a quarter of the sentinel reads, and 17% of those sensors are on the wrong side where 13% were, though no more are sure.
 
-## Still open: a storm whose readings jitter by a tenth
+## What was left: a storm whose readings jitter by a tenth
 
 With readings that differ by 10% within seconds, some thirty times what their history allows, the rig lost 900 of 1,280 storms before, and still loses 55, some only for a few readings. `SecondReadingsTest.norIfReadingsJitterByATenth` is expected to fail.
 
@@ -53,3 +53,25 @@ Refusing to smooth a course whose first step is most of it left 46.
 
 A later attempt changed only the share of a move that a reading must span to teach timing. Of 600 such storms, in the six cases of `SecondReadingsTest`, 9 were lost at 0.3, and 3 at 0.5 or 0.7.
 At 0.5, over seeds 13 and 21 to 23 of `storm-fifth`, each run once, rivers took 3.6% more contacts, and their missed, false and unchecked shares went from 0.65%, 0.41% and 0.46% to 0.68%, 0.48% and 0.54%. It cures nothing outright, so it was not kept either.
+
+## Closed: a record that jitter cannot revise
+
+Each earlier attempt tuned the filter, and paid for it in ordinary storms. The fault is in the design: the courses are the only record of a move, and every reading may revise all of them.
+`ObservedShifts` is a second record, a run rule. Six sensors in a row that go far the same way leave a shift, and only sensors that were last read *before* it can refute it. Second readings
+therefore cannot touch it. It changes a forecast only where the courses have lost most of the shift, and then by at most half, so a disagreement shows as unchecked and buys a read.
+
+Storms lost, of 600 (the six cases of `SecondReadingsTest`, 100 orders each):
+
+| | Jitter of 10% | 20% |
+|---|--:|--:|
+| Before | 7 | 40 |
+| The shift is the median of the six; it counts as lost under half | 0 | 5 |
+| The same, lost under 0.7 | 0 | 4 |
+| The second smallest of the six, and shifts both ways say nothing (kept, with the changes below) | 0 | 5 |
+
+We had expected the median to be harmless. It was not: where sensors move by very different amounts, a rise and its fall were measured on different sixes and did not cancel. Ninety seconds after
+such a storm had left, the mean bias of eight runs was -0.045, against -0.017 with no guard. The kept form gives -0.02. Weighing a course by the share that follows it also let the
+guard overrule the rim of a storm, and gained nothing in the table, so that went too.
+
+The new record is stored (version 5 of the forecast state), and only entries with rules 6 teach it. The test that was expected to fail now passes. At 20% the few storms that are left are underestimated and not lost
+outright, as far as we can tell from the thresholds; the manual states that as a limit. [The storm's journal](storm-budget.md#large-sensors-go-further) has two changes that came of this one.

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Course {
     private static final int MOST_MOVES = 10;
     /** After this long, every sensor has been read again or has lost its way for reasons of its own. */
-    private static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
+    static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
 
     private static final long PROVING_MILLIS = 40_000;
 

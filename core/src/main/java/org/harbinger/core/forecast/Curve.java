@@ -218,13 +218,18 @@ final class Curve {
 
     /** Returns the likelihood of a reading at an age, and adds the slope of its log loss to {@code slopes}. */
     float likelihood(double last, double value, long ageMillis, float[] slopes) {
+        return likelihood(last, value, ageMillis, 1, slopes);
+    }
+
+    /** The same for an earlier reading, whose change would have grown {@code stretch} times by that age. */
+    float likelihood(double last, double value, long ageMillis, float stretch, float[] slopes) {
         int knot = knotBefore(ageMillis);
         float later = shareOfSpan(knot, ageMillis);
         float total = 1e-12f;
         for (int side = 0; side < 2; side++) {
             float share = side == 0 ? 1 - later : later;
             Arrays.fill(knotSlopes[side], 0);
-            total += share > 0 ? share * likelihoodAtKnot(last, value, knot + side, knotSlopes[side]) : 0;
+            total += share > 0 ? share * likelihoodAtKnot(last, value, stretch, knot + side, knotSlopes[side]) : 0;
         }
         for (int side = 0; side < 2; side++) {
             float factor = (side == 0 ? 1 - later : later) / total;
@@ -239,7 +244,7 @@ final class Curve {
     }
 
     /** Also fills {@code slopes} with the slope of the likelihood itself. */
-    private float likelihoodAtKnot(double last, double value, int knot, float[] slopes) {
+    private float likelihoodAtKnot(double last, double value, float stretch, int knot, float[] slopes) {
         float ifStayed = value == last ? 1 : 0;
         if (ageMillisAt(knot) == 0) {
             return ifStayed;
@@ -248,17 +253,18 @@ final class Curve {
         // A continuous value never moves to just where it was, unless that is an end of its range.
         boolean cannotReturn =
                 value == last && kind.family() == Family.CONTINUOUS && value > kind.min() && value < kind.max();
-        float ifMoved =
-                width == 1 || cannotReturn ? 1 - ifStayed : movedLikelihood(last, value, knot, 1 - stays, slopes);
+        float ifMoved = width == 1 || cannotReturn
+                ? 1 - ifStayed
+                : movedLikelihood(last, value, stretch, knot, 1 - stays, slopes);
         slopes[0] = stays * (1 - stays) * (ifStayed - ifMoved);
         return stays * ifStayed + (1 - stays) * ifMoved;
     }
 
-    private float movedLikelihood(double last, double value, int knot, float moves, float[] slopes) {
+    private float movedLikelihood(double last, double value, float stretch, int knot, float moves, float[] slopes) {
         int at = knot * width;
         float blur = kind.family() == Family.COUNT ? 0.5f : BLUR * unit;
-        float low = value <= kind.min() ? -1e9f : distance(value - last - blur, knot);
-        float high = value >= kind.max() ? 1e9f : distance(value - last + blur, knot);
+        float low = value <= kind.min() ? -1e9f : distance(stretch * (value - last - blur), knot);
+        float high = value >= kind.max() ? 1e9f : distance(stretch * (value - last + blur), knot);
         weigh(at, weights);
         float total = 0;
         for (int part = 0; part < PARTS; part++) {

@@ -25,6 +25,7 @@ final class District implements Districts.Area {
     final Weather drift = new Weather();
     final Weather spread = new Weather();
     final Courses courses = new Courses();
+    final ObservedShifts observed = new ObservedShifts();
     volatile Outlook outlook = Outlook.CALM;
     volatile Hedge hedge = Hedge.NONE;
 
@@ -32,7 +33,9 @@ final class District implements Districts.Area {
     District part(List<float[]> points) {
         ByteBuffer copy = ByteBuffer.allocate(bytes());
         write(copy);
+        writeEvidence(copy);
         District part = read(copy.flip());
+        part.readEvidence(copy);
         // Whole metres add up alike in any order.
         long[] sums = new long[centre.length];
         for (int axis = 0; axis < centre.length; axis++) {
@@ -89,7 +92,11 @@ final class District implements Districts.Area {
     }
 
     int bytes() {
-        return Integer.BYTES + 4 * Float.BYTES + 2 * Weather.BYTES + courses.bytes();
+        return Integer.BYTES + 4 * Float.BYTES + 2 * Weather.BYTES + courses.bytes() + evidenceBytes();
+    }
+
+    int evidenceBytes() {
+        return observed.bytes();
     }
 
     void write(ByteBuffer out) {
@@ -97,6 +104,15 @@ final class District implements Districts.Area {
         drift.write(out);
         spread.write(out);
         courses.write(out);
+    }
+
+    /** What it knows of moves besides its courses. */
+    void writeEvidence(ByteBuffer out) {
+        observed.write(out);
+    }
+
+    void readEvidence(ByteBuffer in) {
+        observed.read(in);
     }
 
     static District read(ByteBuffer in) {

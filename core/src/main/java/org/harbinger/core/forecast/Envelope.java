@@ -13,8 +13,11 @@ enum Envelope {
     KIND_MODEL('K', 2, 2, "kind model"),
     /** Two whole kind models: one as it was uploaded, and what a shard has made of it since. */
     CORRECTED_KIND_MODEL('C', 1, 1, "kind model"),
-    /** Version 3 had one liveliness and a watch for storms in place of what neighbours share. */
-    SHARED_STATE('F', 3, 4, "forecast state");
+    /**
+     * Version 3 had one liveliness and a watch for storms in place of what neighbours share. Version 4 ended before the
+     * onset and the evidence that districts keep besides their courses.
+     */
+    SHARED_STATE('F', 3, 5, "forecast state");
 
     static final int HEADER_BYTES = 3;
 

@@ -20,6 +20,11 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
     private static final long STAGGER_REACH_MILLIS = 150_000;
     private static final float LEAST_CHANCE = 0.02f;
 
+    /** Between these parts of a distance, a course goes from missing it to having it. A few sensors show it no more exactly. */
+    private static final float LEAST_PART = 0.6f;
+
+    private static final float MOST_PART = 0.8f;
+
     final SensorModel model;
     final Track track;
     final Curve curve;
@@ -99,11 +104,26 @@ abstract sealed class Follower permits StateFollower, LevelFollower {
         return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
     }
 
+    /** From 0 to 1, how surely the courses take the sensor most of a distance, from its last reading until now. */
+    final float chanceOfGoing(List<Course> courses, float distance) {
+        float sum = 0;
+        for (Course course : courses) {
+            place(course);
+            float part = course.distance(fromMillis, nowMillis) / distance;
+            float goes = Math.clamp((part - LEAST_PART) / (MOST_PART - LEAST_PART), 0, 1);
+            sum += goes * course.weight;
+        }
+        return sum;
+    }
+
     /** Corrects the course by a reading, and returns the reading's likelihood under it as it was. */
     final float teach(Course course, double value, LearningRules rules) {
         place(course);
         return teachFromPlace(course, value, rules);
     }
+
+    /** Teaches the shard's {@link SizeEffect} by a reading, before the course has learnt that. */
+    void teachSize(Course course, double value) {}
 
     /** Whether the course moved this sensor between its anchor and its last reading, so that the anchor is to be kept. */
     final boolean wasMoved(Course course) {

@@ -21,6 +21,8 @@ final class Learner {
     /** Of the last log loss, in each parameter of its curve. */
     final float[] slopes;
 
+    final Onset onset;
+
     private final Kind kind;
     private Trainer trainer;
     private int readings;
@@ -29,6 +31,7 @@ final class Learner {
     Learner(Kind kind) {
         this.kind = kind;
         slopes = new float[new Curve(kind).parameters.length];
+        onset = new Onset(kind);
         published = KindModel.untrained(kind);
         trainer = new Trainer(published.network().copy(), 0);
     }
@@ -45,9 +48,14 @@ final class Learner {
     }
 
     /** Learns from the reading that follows the curve which {@code predictor} has just made, unless it is absurd. */
-    boolean learn(Predictor predictor, double value, long ageMillis) {
+    boolean learn(Predictor predictor, double value, long ageMillis, LearningRules rules) {
         Arrays.fill(slopes, 0);
-        predictor.curve.likelihood(predictor.model.track.value, value, ageMillis, slopes);
+        double last = predictor.model.track.value;
+        if (rules.learnsOnset() && onset.covers(ageMillis)) {
+            onset.learn(predictor.curve, last, value, ageMillis, slopes);
+        } else {
+            predictor.curve.likelihood(last, value, ageMillis, slopes);
+        }
         for (float slope : slopes) {
             if (Float.isNaN(slope)) {
                 return false; // One sensor's absurd model must not spoil the whole kind's.
@@ -87,7 +95,7 @@ final class Learner {
     }
 
     int bytes() {
-        return Integer.BYTES + trainer.bytes() + Rhythm.BYTES;
+        return Integer.BYTES + trainer.bytes() + Rhythm.BYTES + Onset.BYTES;
     }
 
     void write(ByteBuffer out) {

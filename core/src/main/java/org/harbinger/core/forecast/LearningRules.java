@@ -6,9 +6,20 @@ public enum LearningRules {
     RELEASED,
     /** A change of scale drops every move, second readings can shrink a move or put off its time, and a doubtful slope is news. */
     FORGETFUL,
+    /** Only a district's own courses hold its moves, and an early reading is learnt as if values jumped. */
+    UNGUARDED,
     CURRENT;
 
     boolean keepsMoves() {
+        return compareTo(UNGUARDED) >= 0;
+    }
+
+    boolean learnsOnset() {
+        return this == CURRENT;
+    }
+
+    /** Whether readings teach anything of moves besides their own district's courses. */
+    boolean guardsMoves() {
         return this == CURRENT;
     }
 }

@@ -86,6 +86,12 @@ final class Neighbours {
     /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
     Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
         District district = districts.of(slot);
+        if (rules.guardsMoves() && kind.family() != Family.TWO_STATE) {
+            sensor.teachSize(district.courses.best(), value);
+            if (district.observed.learn(sensor.track, value, sensor.atMillis, scale)) {
+                changed.add(district);
+            }
+        }
         district.courses.learn(sensor, value, rules);
         float share = sensor.shareMoved(district.courses.best());
         Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis, rules) : null;
@@ -207,7 +213,7 @@ final class Neighbours {
     }
 
     int bytes() {
-        return Scale.BYTES + 2 * Weather.BYTES + 2 * Float.BYTES + districts.bytes();
+        return Scale.BYTES + SizeEffect.BYTES + 2 * Weather.BYTES + 2 * Float.BYTES + districts.bytes();
     }
 
     void write(ByteBuffer out) {
@@ -224,5 +230,16 @@ final class Neighbours {
         driftVariance = in.getFloat();
         spreadVariance = in.getFloat();
         districts.read(in);
+    }
+
+    /** What is known of moves besides the districts' courses. It comes last in the stored state, as an older one lacks it. */
+    void writeEvidence(ByteBuffer out) {
+        scale.sizeEffect.write(out);
+        districts.all().forEach(district -> district.writeEvidence(out));
+    }
+
+    void readEvidence(ByteBuffer in) {
+        scale.sizeEffect.read(in);
+        districts.all().forEach(district -> district.readEvidence(in));
     }
 }

@@ -171,7 +171,8 @@ final class ReleasedStorms {
                         district.eastOf(table.lon(slot)),
                         district.northOf(table.lat(slot)),
                         followed,
-                        course.uptake.variety());
+                        course.uptake.variety(),
+                        LearningRules.RELEASED);
                 course.confirm(followed);
             }
             district.adopt(course);

@@ -14,6 +14,9 @@ final class Scale {
     private static final float LEAST_READINGS = 30;
     private static final float LARGEST_SURPRISE = 10;
 
+    /** It applies on the straight scale. The logarithmic one allows for size already. It is stored apart. */
+    final SizeEffect sizeEffect = new SizeEffect();
+
     /** Below this the scale is straight, so that zero has a place on it. Zero if it is straight everywhere. */
     private volatile float knee;
 

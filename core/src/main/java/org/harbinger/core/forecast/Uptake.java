@@ -14,6 +14,10 @@ final class Uptake {
     private static final float MOST_WITNESSES = 40;
 
     private static final float FIRST_VARIETY = 0.08f;
+    /** A few close readings can take it lower, and ordinary scatter then passes for further moves. */
+    private static final float LEAST_VARIETY = 0.015f;
+
+    private static final float RELEASED_LEAST_VARIETY = 0.002f;
     private static final float EDGE_RATE = 0.4f;
     private static final float EDGE_KEPT = 0.99f;
     private static final float STAGGER_RATE = 0.15f;
@@ -75,7 +79,7 @@ final class Uptake {
     }
 
     /** Counts a sensor that followed with this chance, and how far it strayed if so, as a squared share of the move. */
-    void witness(float east, float north, float followed, float strayed) {
+    void witness(float east, float north, float followed, float strayed, LearningRules rules) {
         float surprise = EDGE_RATE * (followed - shareAt(east, north));
         edgeLogOdds = EDGE_KEPT * edgeLogOdds + surprise / 2;
         edgeEast = EDGE_KEPT * edgeEast + surprise * east;
@@ -83,7 +87,8 @@ final class Uptake {
         float kept = Math.min(1, MOST_WITNESSES / (followers + bystanders));
         followers = Math.max(0.1f, followers * kept + followed);
         bystanders = Math.max(0.1f, bystanders * kept + 1 - followed);
-        variety = Math.max(0.002f, variety + followed * (strayed - variety) / (followers + 4));
+        float least = rules.guardsMoves() ? LEAST_VARIETY : RELEASED_LEAST_VARIETY;
+        variety = Math.max(least, variety + followed * (strayed - variety) / (followers + 4));
     }
 
     /** Takes the slopes of a reading's log likelihood in its sensor's delay, and in the logarithm of the stagger. */

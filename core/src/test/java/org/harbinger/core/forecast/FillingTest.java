@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.Random;
 import java.util.zip.CRC32;
 import org.harbinger.api.Kind;
@@ -40,11 +41,22 @@ class FillingTest {
         fill(30, (slot, value, millis) -> forecaster.learn(slot, value, millis, LearningRules.RELEASED));
 
         CRC32 state = new CRC32();
-        state.update(forecaster.exportShared(), 0, forecaster.exportShared().length - Integer.BYTES);
+        byte[] shared = forecaster.exportShared();
+        // That release wrote version 4, to which version 5 appends what these readings must have left as new.
+        byte[] appended = appendedTo(new Forecaster(Kind.BIKE_DOCK, table).exportShared());
+        assertThat(appendedTo(shared)).isEqualTo(appended);
+        shared[1] = 4;
+        state.update(shared, 0, shared.length - appended.length - Integer.BYTES);
         for (int slot = 0; slot < DOCKS; slot++) {
             state.update(forecaster.exportModel(slot));
         }
         assertThat(state.getValue()).isEqualTo(205_604_343L);
+    }
+
+    /** The end of a shared state with one district. */
+    private static byte[] appendedTo(byte[] shared) {
+        int end = shared.length - Integer.BYTES;
+        return Arrays.copyOfRange(shared, end - Onset.BYTES - SizeEffect.BYTES - new District().evidenceBytes(), end);
     }
 
     private void fill(int capacity, Reading reading) {

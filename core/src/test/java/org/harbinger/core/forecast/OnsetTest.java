@@ -8,7 +8,6 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold stores that warm and cool steadily in turn, each in its own time, and are often read again within a minute. */
 class OnsetTest {
@@ -29,7 +28,6 @@ class OnsetTest {
     }
 
     @Test
-    @ExpectedToFail("The network learns from early readings as if values jumped, which blurs its first knot")
     void anUnsureChanceOfACrossingSoonAfterAReadingComesTrue() {
         watch();
 

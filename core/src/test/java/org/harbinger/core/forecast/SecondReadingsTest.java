@@ -12,7 +12,6 @@ import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All monitors rise, and some are read three times each. Those readings jitter, and show no move after the first. */
 class SecondReadingsTest {
@@ -39,12 +38,12 @@ class SecondReadingsTest {
                 .isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(value = "in some orders the jitter undoes the move", withExceptions = AssertionError.class)
-    void norIfReadingsJitterByATenth() {
+    @ParameterizedTest
+    @CsvSource({"2, 3, 50, 100", "0, 7.5, 50, 2000"})
+    void norIfReadingsJitterByATenth(int ageHours, double factor, int chosen, long gapMillis) {
         jitter = 0.1;
 
-        theUnreadAreNotRejected(2, 3, 50, 100);
+        theUnreadAreNotRejected(ageHours, factor, chosen, gapMillis);
     }
 
     @Test

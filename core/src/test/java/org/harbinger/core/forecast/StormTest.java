@@ -88,6 +88,15 @@ class StormTest {
         }
     }
 
+    /** Their swings are all alike, so the scale is straight, and one distance for all leaves 9% on the wrong side. */
+    @Test
+    void largeSensorsMayGoFurtherThanSmallOnes() {
+        Town town = calmTown(Kind.AIR_MONITOR);
+        blow(town, (_, calm) -> 2 * calm);
+        town.run(90_000, 3);
+        assertThat(town.mark(town.usualRange(), StormTest::isHit).wrong()).isLessThan(0.04);
+    }
+
     @Test
     void aLevelThatRisesOverMinutesIsFollowedWithoutReadingEveryGauge() {
         Town town = calmTown(Kind.RIVER_GAUGE);

@@ -47,7 +47,7 @@ final class ReleasedReadings {
     /** From these on, a sample that is older than an uploaded history does not replace that. */
     private static final int HISTORY_RULES = 3;
 
-    /** From these on, forecasts learn by {@link LearningRules#CURRENT}. */
+    /** From these on, forecasts learn by {@link LearningRules#UNGUARDED}. */
     private static final int MOVE_KEEPING_RULES = 3;
 
     /** From these on, a reading and a word that the sensor is out of service count in the order of their dates. */
@@ -250,7 +250,7 @@ final class ReleasedReadings {
         if (isReleased(close)) {
             return LearningRules.RELEASED;
         }
-        return close.getRules() < MOVE_KEEPING_RULES ? LearningRules.FORGETFUL : LearningRules.CURRENT;
+        return close.getRules() < MOVE_KEEPING_RULES ? LearningRules.FORGETFUL : LearningRules.UNGUARDED;
     }
 
     private static boolean isReleased(Close close) {
