@@ -26,4 +26,4 @@ crowd takes more from a large one.
 
 It first *tripled* the sentinel reads of half of the test storms. We guessed that small sensors were held to too tight a spread, and widened that, which made it worse. Printing the courses showed the cause. With the sizes
 explained, a few close readings took a district's `variety` to its floor of 0.002, and ordinary scatter then passed for new slopes, each of which was news to the neighbours. With a floor of 0.015, the median
-storm took 420 sentinel reads in its first 90 s, against 1,040 at the old floor and 280 with no size effect.
+storm took 420 sentinel reads in its first 90 s, against 860 at the old floor and 290 with no size effect.

@@ -58,6 +58,7 @@ class StressCommandTest {
         JsonNode twin = ReportFiles.JSON.readTree(folder.resolve("twin/report.json"));
         Map<String, JsonNode> targets = report.get("targets")
                 .valueStream()
+                .filter(target -> !target.get("name").asString().equals("calibration error"))
                 .collect(Collectors.toMap(target -> target.get("name").asString(), target -> target));
         assertThat(report.at("/queries/sent").asInt() - twin.at("/queries/sent").asInt())
                 .isEqualTo(250);
@@ -70,10 +71,19 @@ class StressCommandTest {
                         .get("value")
                         .asDouble())
                 .isBetween(1.0, 120.0);
+        assertThat(targets.get("contacts above the twin's in any minute")
+                        .get("value")
+                        .asInt())
+                .isEqualTo(Math.max(aboveTwin(report, twin, 1), aboveTwin(report, twin, 2)));
         // The run ends before the storm is five minutes old.
         assertThat(targets.get("slices failed from 5 minutes").get("met").asBoolean())
                 .isFalse();
         assertThat(exit).isOne();
+    }
+
+    private static int aboveTwin(JsonNode report, JsonNode twin, int minute) {
+        String path = "/contacts/by_minute/" + minute;
+        return report.at(path).asInt() - twin.at(path).asInt();
     }
 
     @Test
