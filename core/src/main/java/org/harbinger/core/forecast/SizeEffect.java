@@ -47,7 +47,8 @@ final class SizeEffect {
         float apart = sizeVariance > 0 ? Maths.limit(size - meanSize, 10 * Maths.sqrt(sizeVariance)) : size - meanSize;
         if (Float.isFinite(apart * apart)) {
             readings = count;
-            meanSize += apart / count;
+            float mean = meanSize;
+            meanSize = mean + apart / count;
             sizeVariance = (1 - 1 / count) * (sizeVariance + apart * apart / count);
         }
     }
