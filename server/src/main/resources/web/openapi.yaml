@@ -437,6 +437,9 @@ paths:
         Stop them first. Writes that only they held are lost, and the affected budgets count as spent. Until it has
         finished, no answer is complete and requests about sensors wait. If it fails, send it again. With no lost
         servers, it also ends a wait after a power cut when the status says so, and then forces and loses nothing.
+        If the map itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
+        such a request gets a 409 that names `new_token`, and forces nothing. Save the token before you send it. Until the
+        recovery has finished, the old token still works for this request and for the status.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}
@@ -1009,11 +1012,13 @@ components:
       required: [lost_servers]
       properties:
         lost_servers: {type: array, items: {type: string}}
+        new_token: {type: string, minLength: 32, maxLength: 256, description: A random token that this cluster has never had}
     Recovery:
       type: object
-      required: [done]
+      required: [done, new_token_in_force]
       properties:
         done: {type: array, items: {type: string}}
+        new_token_in_force: {type: boolean, description: Whether the request's `new_token` is now the operator's token}
     RestoreBasis:
       type: object
       required: [cluster, epoch, incomplete, kinds_with_max_age]

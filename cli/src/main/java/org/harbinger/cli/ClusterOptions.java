@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
+import org.harbinger.server.StandInToken;
 import org.harbinger.transfer.Pages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -68,8 +69,38 @@ final class ClusterOptions {
         }
     }
 
+    /** The same, or with a server's credentials standing in for the token if {@code standIn} is not null. */
+    <T> T asOperator(@Nullable StandInToken standIn, Function<Operator, T> work) {
+        if (standIn == null) {
+            return asOperator(work);
+        }
+        try (HarbingerClient client = connect()) {
+            String challenge = client.operator("")
+                    .call("GET", "/v1/operator-token/challenge", null)
+                    .join()
+                    .path("challenge")
+                    .asString();
+            return work.apply(client.operator(standIn.answer(challenge)));
+        }
+    }
+
+    /** Whether the cluster takes {@code token} for this call. */
+    boolean accepts(String token, String method, String target, @Nullable Object body) {
+        try (HarbingerClient client = connect()) {
+            client.operator(token).call(method, target, body).join();
+            return true;
+        } catch (CompletionException failure) {
+            if (isUnauthorized(failure)) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    /** Also where the refusal has another code, since an earlier try of the write may have been saved. */
     static boolean isUnauthorized(CompletionException failure) {
-        return failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAUTHORIZED;
+        return failure.getCause() instanceof Refusal refusal
+                && (refusal.code() == Refusal.Code.UNAUTHORIZED || "Authorization".equals(refusal.parameter()));
     }
 
     /** The client keeps trying, so that a command outlasts a restart. The user should not have to guess at that. */

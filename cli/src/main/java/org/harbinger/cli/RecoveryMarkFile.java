@@ -34,13 +34,6 @@ record RecoveryMarkFile(Path credentials, String server) implements RecoveryMark
                         + "Cluster: " + Long.toHexString(last.clusterId()) + "\nEpoch: " + last.epoch() + "\n");
     }
 
-    @Override
-    public void tryWriting() throws IOException {
-        Path trial = credentials.resolve("." + file().getFileName());
-        PrivateFiles.write(trial, "A trial, which may be deleted.\n");
-        Files.deleteIfExists(trial);
-    }
-
     private Path file() {
         return credentials.resolve("recovered-" + URLEncoder.encode(server, StandardCharsets.UTF_8));
     }

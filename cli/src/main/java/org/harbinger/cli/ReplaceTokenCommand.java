@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
-import org.harbinger.client.HarbingerClient;
 import org.harbinger.runtime.PrivateFiles;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
@@ -52,43 +51,15 @@ final class ReplaceTokenCommand implements Callable<Integer> {
         System.out.println("Wrote the new token to " + file + ". If the next step is cut short, keep both tokens.");
         Map<String, String> body = Map.of("token", token);
         try {
-            replace(body, standIn);
+            cluster.asOperator(
+                    standIn, operator -> operator.call("PUT", PATH, body).join());
         } catch (CompletionException failure) {
             // If the first reply was lost, the client's repeat bore the token that it had just replaced.
-            if (!isUnauthorized(failure) || !isInForce(token, body)) {
+            if (!isUnauthorized(failure) || !cluster.accepts(token, "PUT", PATH, body)) {
                 throw failure;
             }
         }
         System.out.println("The new token is in force.");
         return 0;
-    }
-
-    private boolean isInForce(String token, Map<String, String> body) {
-        try (HarbingerClient client = cluster.connect()) {
-            client.operator(token).call("PUT", PATH, body).join();
-            return true;
-        } catch (CompletionException failure) {
-            if (isUnauthorized(failure)) {
-                return false;
-            }
-            throw failure;
-        }
-    }
-
-    private void replace(Map<String, String> body, @Nullable StandInToken standIn) {
-        if (standIn == null) {
-            cluster.call("PUT", PATH, body);
-        } else {
-            try (HarbingerClient client = cluster.connect()) {
-                String challenge = client.operator("")
-                        .call("GET", PATH + "/challenge", null)
-                        .join()
-                        .path("challenge")
-                        .asString();
-                client.operator(standIn.answer(challenge))
-                        .call("PUT", PATH, body)
-                        .join();
-            }
-        }
     }
 }

@@ -1,9 +1,7 @@
 package org.harbinger.cli;
 
-import java.util.List;
 import java.util.Map;
 import org.harbinger.wire.Url;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -12,7 +10,8 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "servers",
         description = "Drains and removes index servers, and goes on without lost ones. A server joins by starting.",
-        footer = "  harbinger servers drain s3")
+        footer = "  harbinger servers drain s3",
+        subcommands = RecoverCommand.class)
 final class ServersCommand {
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
@@ -30,25 +29,6 @@ final class ServersCommand {
     @Command(description = "Forgets a server that holds no replicas.", footer = "  harbinger servers remove s3")
     void remove(@Parameters(paramLabel = "NAME") String name) {
         cluster.remove(pathOf(name), "server " + name);
-    }
-
-    @Command(
-            description =
-                    "Goes on without servers that are lost for good, when groups have no majority left."
-                            + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent."
-                            + " Without --lost, it also ends a wait after a power cut, when `status` says so; that loses nothing.",
-            footer = "  harbinger servers recover --lost s2,s3")
-    void recover(
-            @Option(
-                            names = "--lost",
-                            description = "The servers that will not return, if any.",
-                            split = ",",
-                            paramLabel = "NAME")
-                    @Nullable
-                    List<String> lost) {
-        cluster.call("POST", "/v1/recoveries", Map.of("lost_servers", lost == null ? List.of() : lost))
-                .path("done")
-                .forEach(line -> System.out.println(line.asString()));
     }
 
     private static String pathOf(String name) {

@@ -1,7 +1,6 @@
 package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,13 +20,5 @@ class RecoveryMarkFileTest {
 
         Files.write(credentials.resolve("recovered-s%2F1"), new byte[] {-1, 0});
         assertThat(new RecoveryMarkFile(credentials, "s/1").read()).isEqualTo(Recovered.NEVER);
-    }
-
-    @Test
-    void shouldLeaveNothingFromATrialAndFailItWhereNoMarkCanBeWritten(@TempDir Path credentials) throws IOException {
-        new RecoveryMarkFile(credentials, "s1").tryWriting();
-
-        assertThat(credentials).isEmptyDirectory();
-        assertThatIOException().isThrownBy(new RecoveryMarkFile(credentials.resolve("gone"), "s1")::tryWriting);
     }
 }

@@ -3,29 +3,69 @@ package org.harbinger.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.harbinger.index.map.ApiKey;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One loop of a server that follows the map is held up. Its other loops run, and no link is cut. */
+/** A server that follows the map is held up in part. Its other loops run, and no link is cut. */
 class StalledMapFollowerTest {
-    @Test
-    @ExpectedToFail(value = "only its own replica tells it of a change", withExceptions = AssertionError.class)
-    void shouldRevokeAKeyOnItWithinASecond() {
-        TestCluster cluster = new TestCluster(1, 3);
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private String leader;
+    private String follower;
+
+    @BeforeEach
+    void giveOutAKey() {
         GroupStatus map = cluster.settle().groups().getFirst();
         cluster.await(cluster.admin().putKey(new ApiKey("app", "hash", 5)));
         cluster.runSeconds(1);
-        String follower = map.members().stream()
-                .filter(one -> !one.equals(map.leader()))
+        leader = map.leader();
+        follower = map.members().stream()
+                .filter(one -> !one.equals(leader))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    @Test
+    void shouldTakeARevokedKeyForUnderASecondWhileALoopIsStalled() {
         cluster.machine(follower).stallLastLoop(Duration.ofSeconds(4));
 
-        cluster.await(cluster.node(map.leader()).admin().deleteKey("app"));
+        assertRevokedWithinASecond();
+    }
+
+    @Test
+    void shouldTakeARevokedKeyForUnderASecondWhileItsDiskHangs() {
+        cluster.machine(follower).disk().setHung(true);
+
+        assertRevokedWithinASecond();
+    }
+
+    @Test
+    void shouldGoOnTakingKeysWhileTheMapHasNoMajority() {
+        List.of("s0", "s1", "s2").stream()
+                .filter(server -> !server.equals(follower))
+                .forEach(server -> cluster.machine(server).losePower());
+
+        for (int look = 0; look < 600; look++) {
+            cluster.sim.runFor(Duration.ofMillis(100));
+            assertThat(takesKey()).isTrue();
+        }
+    }
+
+    private void assertRevokedWithinASecond() {
+        cluster.await(cluster.node(leader).admin().deleteKey("app"));
         cluster.runSeconds(1);
 
-        assertThat(cluster.node(follower).topology().key("app")).isNull();
+        for (int look = 0; look < 5_000; look++) {
+            assertThat(takesKey()).as("after %d ms", 1_000 + look).isFalse();
+            cluster.sim.runFor(Duration.ofMillis(1));
+        }
+        assertThat(cluster.node(follower).isMapStalled()).isFalse();
+    }
+
+    private boolean takesKey() {
+        IndexNode node = cluster.node(follower);
+        return !node.isMapStalled() && node.topology().key("app") != null;
     }
 }

@@ -149,15 +149,10 @@ public final class TestCluster {
 
             @Override
             public void write(Recovered last) throws IOException {
-                tryWriting();
-                marks.put(name, last);
-            }
-
-            @Override
-            public void tryWriting() throws IOException {
                 if (readOnlyCredentials.contains(name)) {
                     throw new IOException("Read-only file system");
                 }
+                marks.put(name, last);
             }
         };
     }

@@ -5,16 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lost servers start on their folders. The survivor has a new disk, and the servers that took their places are away. */
 class WipedSurvivorTest {
     private static final List<String> LOST = List.of("s0", "s1");
     private static final List<String> SUCCESSORS = List.of("s3", "s4");
+    private static final TokenHolder OPERATOR = new TokenHolder("new hash");
 
     private final TestCluster cluster = new TestCluster(1, 3);
 
@@ -55,31 +56,22 @@ class WipedSurvivorTest {
     }
 
     @Test
-    void shouldNotGoOnFromASurvivorUntilItCanNoteThatOutsideItsDataFolder() {
+    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorWithReadOnlyCredentials() {
         cluster.readOnlyCredentials.add("s2");
-        SimDisk.Image before = loseTwo();
-        Throwable refusal = cluster.await(cluster.admin().forceRecovery(LOST).handle((_, failure) -> failure));
-        if (refusal != null) {
-            cluster.readOnlyCredentials.clear();
-            cluster.await(cluster.admin().forceRecovery(LOST));
-        }
-        goOnAndStop();
+        SimDisk.Image before = recoverAndStop();
         cluster.machine("s2").disk().restore(before);
 
-        assertKept(writeOnTheFirstThree());
-        assertThat(refusal).hasMessageContainingAll("credentials folder", "s2", "Read-only");
+        assertOldClusterRefusesNewToken();
     }
 
+    /** Those three machines are just what a power cut of the whole cluster leaves, so they serve. */
     @Test
-    @ExpectedToFail(
-            value = "those three machines are just what a power cut of the whole cluster leaves",
-            withExceptions = AssertionError.class)
-    void shouldAcknowledgeNothingBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery() {
+    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery() {
         SimDisk.Image before = recoverAndStop();
         cluster.machine("s2").disk().restore(before);
         cluster.marks.remove("s2");
 
-        assertKept(writeOnTheFirstThree());
+        assertOldClusterRefusesNewToken();
     }
 
     @Test
@@ -114,7 +106,7 @@ class WipedSurvivorTest {
     /** Gives the survivor's disk as it was when the others were lost. */
     private SimDisk.Image recoverAndStop() {
         SimDisk.Image before = loseTwo();
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.await(cluster.admin().forceRecovery(LOST, OPERATOR.hash()));
         goOnAndStop();
         return before;
     }
@@ -141,6 +133,26 @@ class WipedSurvivorTest {
         SUCCESSORS.forEach(cluster::start);
         cluster.runSeconds(60);
         return acknowledged;
+    }
+
+    private void assertOldClusterRefusesNewToken() {
+        List<String> first = List.of("s0", "s1", "s2");
+        first.forEach(cluster::start);
+        cluster.runSeconds(20);
+        Sensor late = TestCluster.sensor("late", new Random(3));
+        for (String server : first) {
+            assertThat(cluster.refusal(OPERATOR.at(
+                                    cluster.node(server),
+                                    node -> node.registry().put(late)))
+                            .code())
+                    .isEqualTo(Refusal.Code.UNAUTHORIZED);
+        }
+
+        SUCCESSORS.forEach(cluster::start);
+        cluster.runSeconds(60);
+        assertKept(false);
+        cluster.await(OPERATOR.at(cluster.node("s0"), node -> node.registry().put(late)));
+        assertKept(true);
     }
 
     private void assertKept(boolean acknowledged) {

@@ -72,7 +72,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(QualityRoute.of(node));
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
-        Gatekeeper gatekeeper = new Gatekeeper(node::topology, standIn, origins);
+        Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);

@@ -43,11 +43,11 @@ public final class CreationRoute {
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         String inForce = node.topology().operatorTokenHash();
         if (!inForce.isEmpty()) {
-            gatekeeper.checkOperator(inForce, authorization);
+            gatekeeper.checkOperator(Route.Access.OPERATOR, inForce, authorization);
             throw Founding.alreadyDone();
         }
         Founding founding = readPlan();
-        gatekeeper.checkOperator(founding.operatorTokenHash(), authorization);
+        gatekeeper.checkOperator(Route.Access.OPERATOR, founding.operatorTokenHash(), authorization);
         request.write(() -> node.createNewCluster(founding));
         return Map.of("created", true);
     }

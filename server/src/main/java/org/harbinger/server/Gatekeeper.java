@@ -2,30 +2,37 @@ package org.harbinger.server;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.IndexNode;
 import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.OperatorTokens;
 import org.harbinger.index.map.Topology;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;
 
-/** Checks tokens, keys and quotas against this server's copy of the map. Thread-safe. Quotas count for each server. */
+/**
+ * Checks tokens, keys and quotas against this server's copy of the map. Quotas count for each server. Thread-safe.
+ *
+ * <p>Where that copy cannot be relied on, the caller gets a 503 and tries another server: while this one is too held up to hear
+ * of changes, and while a crash could still undo a revocation.
+ */
 final class Gatekeeper implements HttpFront.Guard {
     private static final String API_KEY = "X-Api-Key";
     private static final String BEARER = "Bearer ";
 
-    private final Supplier<Topology> topology;
+    private final IndexNode node;
     private final StandInToken standIn;
     private final Origins origins;
     private final Quota anonymous = new Quota(System.nanoTime());
     /** By the name of a key that exists or once did, so only the operator can make it grow. */
     private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
 
-    Gatekeeper(Supplier<Topology> topology, StandInToken standIn, Origins origins) {
-        this.topology = topology;
+    Gatekeeper(IndexNode node, StandInToken standIn, Origins origins) {
+        this.node = node;
         this.standIn = standIn;
         this.origins = origins;
     }
@@ -35,16 +42,22 @@ final class Gatekeeper implements HttpFront.Guard {
         if (access == Route.Access.ANYONE) {
             return ApiKey.ANONYMOUS;
         }
-        Topology map = topology.get();
+        // Asked first, so that a stall which ends just now has not left the map below out of date.
+        boolean stalled = node.isMapStalled();
+        Topology map = node.topology();
         if (map.operatorTokenHash().isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet");
         }
         String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
-        if (access == Route.Access.OPERATOR || authorization != null) {
-            checkOperator(map.operatorTokenHash(), authorization);
+        String secret = headers.get(API_KEY);
+        // The operator's own routes stay open for finding the cause. Their writes are judged again as they commit.
+        if (stalled && !access.isOperatorOnly() && (secret != null || authorization != null)) {
+            throw stalled();
+        }
+        if (access.isOperatorOnly() || authorization != null) {
+            checkOperator(access, map.operatorTokenHash(), authorization);
             return ApiKey.OPERATOR;
         }
-        String secret = headers.get(API_KEY);
         if (secret == null && !origins.admit(headers, map.servers())) {
             throw unauthorized(
                     API_KEY, "pages of this site need a key, unless the operator names the site in --allow-origin");
@@ -52,30 +65,38 @@ final class Gatekeeper implements HttpFront.Guard {
         return checkApp(map, secret);
     }
 
-    /** Refuses an {@code Authorization} header unless it holds the token with that hash, or its stand-in. */
-    void checkOperator(String expected, @Nullable String authorization) {
+    /** Refuses an {@code Authorization} header unless it holds the token with that hash, or another that {@code access} allows. */
+    void checkOperator(Route.Access access, String expected, @Nullable String authorization) {
         if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
             throw unauthorized("Authorization", "this needs the operator's token, as 'Authorization: Bearer TOKEN'");
         }
         // Hashes are compared, so the time taken says nothing of the token.
         String given = Secrets.hash(authorization.substring(BEARER.length()).strip());
-        if (!given.equals(expected) && !given.equals(Secrets.hash(standIn.answer(standIn.challenge(expected))))) {
-            throw unauthorized("Authorization", "that is not the operator's token");
+        List<String> replaced = access == Route.Access.RECOVERING_OPERATOR
+                ? OperatorTokens.replacedByRecovery(node.topology())
+                : List.of();
+        if (!standsFor(given, expected) && replaced.stream().noneMatch(hash -> standsFor(given, hash))) {
+            throw refusedByMap("Authorization", "that is not the operator's token");
         }
+    }
+
+    private boolean standsFor(String givenHash, String tokenHash) {
+        return givenHash.equals(tokenHash)
+                || givenHash.equals(Secrets.hash(standIn.answer(standIn.challenge(tokenHash))));
     }
 
     private String checkApp(Topology map, @Nullable String secret) {
         if (secret == null) {
             double perSecond = map.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
-                throw unauthorized(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
+                throw refusedByMap(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
             take(anonymous, perSecond, "requests without a key have used their shared quota (anonymous_queries_per_s)");
             return ApiKey.ANONYMOUS;
         }
         ApiKey key = map.keyWithHash(Secrets.hash(secret));
         if (key == null) {
-            throw unauthorized(API_KEY, "that key is unknown, or has been revoked");
+            throw refusedByMap(API_KEY, "that key is unknown, or has been revoked");
         }
         Quota quota = quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
         take(quota, key.queriesPerSecond(), "this key has used its quota");
@@ -86,6 +107,24 @@ final class Gatekeeper implements HttpFront.Guard {
         if (!quota.tryTake(perSecond, System.nanoTime())) {
             throw new Refusal(Refusal.Code.OVER_QUOTA, API_KEY, problem + " of " + perSecond + " a second");
         }
+    }
+
+    /** A 401, if this server would still give it after a crash and is not just late. */
+    private Refusal refusedByMap(String header, String message) {
+        if (node.isMapStalled()) {
+            return stalled();
+        }
+        return node.revocations().areSaved()
+                ? unauthorized(header, message)
+                : new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        "this server has yet to save a change to keys or tokens; try another, or again in a second");
+    }
+
+    private static Refusal stalled() {
+        return new Refusal(
+                Refusal.Code.UNAVAILABLE,
+                "this server is too held up to check keys and tokens; try another, or again in a second");
     }
 
     private static Refusal unauthorized(String header, String message) {

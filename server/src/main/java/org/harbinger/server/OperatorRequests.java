@@ -61,16 +61,16 @@ final class OperatorRequests implements AutoCloseable {
 
     /** The route with this before its handler, if it is the operator's. */
     Route guard(Route route) {
-        if (route.access() != Route.Access.OPERATOR || !(route.handler() instanceof Route.Blocking handler)) {
+        if (!route.access().isOperatorOnly() || !(route.handler() instanceof Route.Blocking handler)) {
             return route;
         }
         boolean writes = !route.method().equals(HttpMethod.GET);
-        Route.Blocking guarded = request -> admit(request, writes).during(() -> handler.handle(request));
+        Route.Blocking guarded = request -> admit(route, request, writes).during(() -> handler.handle(request));
         return new Route(
                 route.method(), route.path(), route.access(), route.parameters(), route.maxBodyBytes(), guarded);
     }
 
-    private RequestArrival admit(Request request, boolean writes) {
+    private RequestArrival admit(Route route, Request request, boolean writes) {
         Receipt receipt = request.receipt();
         long readNanos = receipt.readNanos();
         Optional<Stall> paused = process.around(receipt.earliestNanos());
@@ -86,7 +86,7 @@ final class OperatorRequests implements AutoCloseable {
                 .mapToLong(stall -> stall.waitBefore(readNanos))
                 .reduce(readNanos - receipt.earliestNanos(), Math::max);
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
-        Consumer<String> tokenCheck = hash -> gatekeeper.checkOperator(hash, authorization);
+        Consumer<String> tokenCheck = hash -> gatekeeper.checkOperator(route.access(), hash, authorization);
         long agoNanos = clock.monotonicNanos() - readNanos;
         RequestArrival arrival =
                 new RequestArrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck, receipt.pipeline());

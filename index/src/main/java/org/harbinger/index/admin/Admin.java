@@ -88,7 +88,12 @@ public interface Admin {
      *
      * <p>With no lost servers, it is also the operator's word to a map that waits only because it may have gone on somewhere
      * else. That call forces nothing, and where nothing is wrong it does nothing.
+     *
+     * @param newTokenHash replaces the operator's token if the map itself is forced. That is refused if it is empty.
      */
+    CompletableFuture<List<String>> forceRecovery(List<String> lostServers, String newTokenHash);
+
+    /** The same for a caller in this process, who needs no token. If the map is forced, nobody has the new one. */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 
     /**

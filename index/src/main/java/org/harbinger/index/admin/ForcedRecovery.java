@@ -16,6 +16,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.DirectoryMachine;
@@ -25,6 +26,7 @@ import org.harbinger.index.map.Absence;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.map.OperatorTokens;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Surveys;
@@ -46,7 +48,7 @@ import org.harbinger.runtime.Host;
  *
  * <ol>
  *   <li>The map enters a new epoch, as {@code recovering}. The registry then waits, no split begins, and no answer is
- *       complete.
+ *       complete. If the map itself is forced, the operator's token is {@linkplain OperatorTokens replaced} next.
  *   <li>Each stuck group is entered in the map as forced, and goes on from a survivor, or is replaced.
  *   <li>{@link Refitting} makes the groups agree with each other and with the map, and ends that state.
  * </ol>
@@ -72,6 +74,10 @@ final class ForcedRecovery {
     private final Announcer announcer;
     private final Refitting refitting;
     private final List<String> lost;
+    /** Empty if the caller gave none. */
+    private final String newTokenHash;
+
+    private final RequestArrival arrival;
     /** By group. */
     private final Map<Long, String> survivors = new ConcurrentHashMap<>();
 
@@ -100,7 +106,8 @@ final class ForcedRecovery {
             Surveys surveys,
             ShardCalls shards,
             Directory directory,
-            List<String> lost) {
+            List<String> lost,
+            String newTokenHash) {
         this.host = host;
         this.replicas = replicas;
         this.map = map;
@@ -110,6 +117,8 @@ final class ForcedRecovery {
         this.announcer = new Announcer(host, map, watch);
         this.refitting = new Refitting(host, map, shards, directory, announcer);
         this.lost = lost;
+        this.newTokenHash = newTokenHash;
+        this.arrival = patience().arrival();
     }
 
     /** See {@link Admin#forceRecovery}. */
@@ -151,30 +160,13 @@ final class ForcedRecovery {
     }
 
     private CompletableFuture<List<String>> force(Findings first, long startNanos) {
-        return requireMarks(first)
-                .thenCompose(_ -> outlastRestart(first, startNanos))
+        if (lacksMap(first.last()) || OperatorTokens.isReplacementDue(map.topology())) {
+            OperatorTokens.requireNew(newTokenHash, map.topology());
+        }
+        return outlastRestart(first, startNanos)
                 .thenCompose(this::begin)
                 .thenCompose(found -> recoverStuck(found, MOST_ROUNDS))
                 .thenCompose(_ -> refitting.finish(epoch));
-    }
-
-    /** Without its mark, a survivor that is later put back on a copy of its data folder would vouch for the lost servers. */
-    private CompletableFuture<?> requireMarks(Findings found) {
-        List<String> holders = found.stuck().stream()
-                .filter(ForcedRecovery::isMap)
-                .flatMap(group -> found.last().holders(group).stream())
-                .toList();
-        Patience patience = patience();
-        return Futures.each(
-                holders,
-                server -> patience.retry(() -> watch.obstacleToMark(server)).thenAccept(obstacle -> {
-                    if (!obstacle.isEmpty()) {
-                        throw new Refusal(
-                                Refusal.Code.CONFLICT,
-                                "make the credentials folder of " + server + " writable first, since it must note the"
-                                        + " recovery there (" + obstacle + ")");
-                    }
-                }));
     }
 
     /** Looks twice, an election apart, and refuses unless every silent server of a stuck group is named as lost. */
@@ -258,10 +250,11 @@ final class ForcedRecovery {
         Outset outset = Outset.newBuilder()
                 .addAllLostServers(lost)
                 .setWallMs(directory.civilMillis())
+                .setReplacesToken(true)
                 .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
         if (group == null || !isMap(group)) {
-            return enter(outset).thenApply(_ -> found);
+            return enter(outset).thenCompose(_ -> replaceToken()).thenApply(_ -> found);
         }
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
@@ -280,7 +273,26 @@ final class ForcedRecovery {
                     epoch = revived.epoch();
                     return Futures.done();
                 })
+                .thenCompose(_ -> replaceToken())
                 .thenCompose(_ -> examine());
+    }
+
+    /**
+     * This is a step of its own, so that the caller is judged by the revived map. Its log may end in a replacement that no
+     * server had heard of, and the token that this replaced must not choose the next.
+     */
+    private CompletableFuture<Void> replaceToken() {
+        if (!OperatorTokens.isReplacementDue(map.topology())) {
+            return Futures.done();
+        }
+        return map.edit(patience(), seen -> {
+                    if (!OperatorTokens.isReplacementDue(seen)) {
+                        return List.of();
+                    }
+                    arrival.requireToken(seen.operatorTokenHash());
+                    return List.of(OperatorTokens.replace(epoch, seen, newTokenHash));
+                })
+                .thenCompose(announcer::announce);
     }
 
     /**

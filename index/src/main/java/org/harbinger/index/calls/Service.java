@@ -17,8 +17,6 @@ public enum Service {
     EXCUSE_ABSENCE(8),
     /** The map's leader has a change for a server that has not polled it. */
     MAP_CHANGED(9),
-    /** Whether a server could note a forced recovery outside its data folder. */
-    TRY_MARK(10),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
     /** Waiting queries ask their shards' leaders to read sensors. */

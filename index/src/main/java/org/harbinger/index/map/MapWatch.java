@@ -86,7 +86,6 @@ public final class MapWatch {
             absence.excuse();
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
-        rpc.register(Service.TRY_MARK.number(), (_, _) -> markedEpoch.obstacle().thenApply(ByteString::copyFromUtf8));
         map.listen(_ -> {
             releaseHeld();
             callInOthers();
@@ -136,12 +135,6 @@ public final class MapWatch {
     /** Gives {@code server} the operator's word that the map has not gone on anywhere else. */
     public CompletableFuture<Void> excuse(String server) {
         return Futures.discard(rpc.call(server, Service.EXCUSE_ABSENCE.number(), ByteString.EMPTY, TIMEOUT));
-    }
-
-    /** What would keep {@code server} from writing its {@link RecoveryMark}, or an empty text. */
-    public CompletableFuture<String> obstacleToMark(String server) {
-        return rpc.call(server, Service.TRY_MARK.number(), ByteString.EMPTY, TIMEOUT)
-                .thenApply(ByteString::toStringUtf8);
     }
 
     /** The server that is believed to lead the map. Any thread may ask. */

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a {@link RecoveryMark} at the map's epoch. It rises once the folder has that epoch too, so a crash never leaves it
- * ahead. It falls only once a map with an earlier epoch has gone on, which takes the operator's word.
+ * ahead. It falls only once a map with an earlier epoch has gone on, which takes the operator's word. Where the mark
+ * cannot be written, as beside read-only credentials, only {@link OperatorTokens} protects writers.
  */
 final class MarkedEpoch {
     private static final Logger LOG = LoggerFactory.getLogger(MarkedEpoch.class);
@@ -25,7 +26,6 @@ final class MarkedEpoch {
 
     // Only for the map's loop.
     private boolean following;
-    private boolean warned;
 
     MarkedEpoch(Host host, MapCache map, RecoveryMark mark) {
         this.host = host;
@@ -45,20 +45,6 @@ final class MarkedEpoch {
     long in(long clusterId) {
         Recovered last = marked;
         return last.clusterId() == clusterId ? last.epoch() : 0;
-    }
-
-    /** Gives what would keep the mark from being written, or an empty text. */
-    CompletableFuture<String> obstacle() {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        mark.tryWriting();
-                        return "";
-                    } catch (IOException failure) {
-                        return failure.toString();
-                    }
-                },
-                host.background());
     }
 
     private void follow() {
@@ -85,12 +71,9 @@ final class MarkedEpoch {
     }
 
     private void followAgain(@Nullable Throwable failure) {
-        if (failure != null && Futures.cause(failure) instanceof UncheckedIOException unwritable && !warned) {
-            warned = true;
-            LOG.warn(
-                    "Cannot note the recovery outside the data folder, so a copy of that from before it would pass for"
-                            + " current: {}",
-                    unwritable.getMessage());
+        if (failure != null && Futures.cause(failure) instanceof UncheckedIOException unwritable) {
+            LOG.info("The last recovery is noted only in the data folder: {}", unwritable.getMessage());
+            return;
         }
         map.loop().schedule(failure == null ? 0 : RETRY_NANOS, () -> {
             following = false;

@@ -80,6 +80,9 @@ public final class Recoveries {
         note(
                 cluster,
                 Forced.newBuilder().setGroup(Topology.MAP_GROUP).setHolds("map").build());
+        if (outset.getReplacesToken()) {
+            cluster.getRepairsBuilder().getRecoveryBuilder().setTokenDue(true);
+        }
         return entries(seen, outset, cluster);
     }
 

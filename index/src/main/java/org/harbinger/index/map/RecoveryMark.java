@@ -16,9 +16,6 @@ public interface RecoveryMark {
 
         @Override
         public void write(Recovered last) {}
-
-        @Override
-        public void tryWriting() {}
     };
 
     record Recovered(long clusterId, long epoch) {
@@ -30,7 +27,4 @@ public interface RecoveryMark {
 
     /** Returns once it is durable. */
     void write(Recovered last) throws IOException;
-
-    /** Fails as {@link #write} would, and changes nothing. */
-    void tryWriting() throws IOException;
 }

@@ -37,8 +37,7 @@ final class Dispatcher implements AutoCloseable {
 
     private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
         // Half of the slots are kept for the operator.
-        boolean crowded =
-                access != Route.Access.OPERATOR && blockingSlots.availablePermits() <= MAX_BLOCKING_REQUESTS / 2;
+        boolean crowded = !access.isOperatorOnly() && blockingSlots.availablePermits() <= MAX_BLOCKING_REQUESTS / 2;
         int keylessTaken = request.caller().equals(ApiKey.ANONYMOUS) ? 1 : 0;
         if (crowded || !keylessSlots.tryAcquire(keylessTaken)) {
             throw Refusal.overloaded();

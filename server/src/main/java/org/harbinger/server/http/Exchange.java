@@ -295,7 +295,7 @@ abstract class Exchange {
     }
 
     private boolean isOperators() {
-        return route != null && route.access() == Route.Access.OPERATOR;
+        return route != null && route.access().isOperatorOnly();
     }
 
     /** The client has sent more of the request, or taken more of the reply. */

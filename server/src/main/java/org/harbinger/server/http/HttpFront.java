@@ -168,7 +168,7 @@ public final class HttpFront implements AutoCloseable {
     boolean mayUseReserve(HttpRequest head) {
         try {
             Route route = router.match(Url.parse(head.uri())).routeFor(head.method());
-            if (route != null && route.access() == Route.Access.OPERATOR) {
+            if (route != null && route.access().isOperatorOnly()) {
                 guard.check(route.access(), head.headers());
                 return true;
             }

@@ -21,7 +21,13 @@ public record Route(
         ANYONE,
         /** Apps within their quota, from any web origin, and the operator. */
         APP,
-        OPERATOR
+        OPERATOR,
+        /** The operator, also with a token that an unfinished recovery has replaced. */
+        RECOVERING_OPERATOR;
+
+        public boolean isOperatorOnly() {
+            return this == OPERATOR || this == RECOVERING_OPERATOR;
+        }
     }
 
     /** What serves a route. It may throw, or fail with, a {@link Refusal}. */

@@ -80,12 +80,14 @@ public final class AccessRoutes {
                         .or(() -> old.filter(_ -> keepSecret).map(ApiKey::secretHash))
                         .map(hash -> new ApiKey(name, hash, fresh.queriesPerSecond()))
                         .orElse(fresh)));
+        node.revocations().awaitSaved().join();
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
         return view(key, false, key.equals(fresh) ? secret : null);
     }
 
     private Removal revokeKey(Request request) {
         boolean existed = request.write(() -> admin.deleteKey(request.pathValue()));
+        node.revocations().awaitSaved().join();
         if (existed) {
             LOG.info("Key '{}' was revoked", request.pathValue());
         }
@@ -96,6 +98,7 @@ public final class AccessRoutes {
     private Map<String, Integer> replaceToken(Request request) {
         String token = request.fields().allowOnly(List.of("token")).text("token");
         request.write(() -> admin.setOperatorTokenHash(Secrets.hash(Secrets.requireUsable("token", token))));
+        node.revocations().awaitSaved().join();
         LOG.info("The operator's token was replaced");
         return Map.of("saved", 1);
     }

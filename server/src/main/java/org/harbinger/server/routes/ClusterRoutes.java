@@ -42,7 +42,7 @@ public final class ClusterRoutes {
         List<Route> own = List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
                 Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
-                Route.of("GET /v1/status", OPERATOR, _ -> status()),
+                Route.of("GET /v1/status", Route.Access.RECOVERING_OPERATOR, _ -> status()),
                 Route.of(
                         "GET /v1/settings",
                         OPERATOR,
@@ -51,7 +51,7 @@ public final class ClusterRoutes {
                 Route.of("PATCH /v1/servers/{name}", OPERATOR, this::drain),
                 Route.of("DELETE /v1/servers/{name}", OPERATOR, this::removeServer),
                 Route.of("POST /v1/splits", OPERATOR, this::split),
-                Route.of("POST /v1/recoveries", OPERATOR, this::forceRecovery));
+                new RecoveryRoute(node).route());
         return Stream.concat(own.stream(), new RestoreRoutes(admin).routes().stream())
                 .toList();
     }
@@ -89,7 +89,9 @@ public final class ClusterRoutes {
 
     private Settings changeSettings(Request request) {
         UnaryOperator<Settings> change = changeOfSettings(request.fields());
-        return request.write(() -> admin.changeSettings(change));
+        Settings saved = request.write(() -> admin.changeSettings(change));
+        node.revocations().awaitSaved().join();
+        return saved;
     }
 
     /** Refuses bad values here, not on one of the loops. */
@@ -127,10 +129,5 @@ public final class ClusterRoutes {
         int count = request.fields().allowOnly(List.of("count")).integer("count", 1);
         Refusal.require(count >= 1 && count <= 1000, "count", "must be from 1 to 1000");
         return Map.of("split", request.write(() -> admin.splitBusiest(count)));
-    }
-
-    private Map<String, List<String>> forceRecovery(Request request) {
-        List<String> lost = request.fields().allowOnly(List.of("lost_servers")).texts("lost_servers");
-        return Map.of("done", request.write(() -> admin.forceRecovery(lost)));
     }
 }

@@ -1,0 +1,136 @@
+package org.harbinger.cli;
+
+import static org.harbinger.index.map.OperatorTokens.NEW_TOKEN;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.PrivateFiles;
+import org.harbinger.server.Secrets;
+import org.harbinger.server.StandInToken;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParentCommand;
+import tools.jackson.databind.JsonNode;
+
+/** It makes a token only once a server has asked for one, so a run that forces no map needs no file. */
+@Command(
+        name = "recover",
+        description = "Goes on without servers that are lost for good, when groups have no majority left."
+                + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent."
+                + " If the map has no majority, the operator's token is replaced too."
+                + " Without --lost, it also ends a wait after a power cut, when `status` says so; that loses nothing.",
+        footer = "  harbinger servers recover --lost s2,s3")
+final class RecoverCommand implements Callable<Integer> {
+    private static final String LOST = "lost_servers";
+    private static final int MOST_TOKENS = 3;
+
+    @ParentCommand
+    @Nullable
+    ServersCommand servers;
+
+    @Option(
+            names = "--lost",
+            description = "The servers that will not return, if any.",
+            split = ",",
+            showDefaultValue = Visibility.NEVER,
+            paramLabel = "NAME")
+    List<String> lost = new ArrayList<>();
+
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description = "Where to save the new token, if there is one. If it exists, a number is added to the name.")
+    Path out = Path.of("recovered.token");
+
+    @Option(
+            names = "--credentials",
+            paramLabel = "DIR",
+            description =
+                    "If the server at --url knows only a token that you have lost: its credentials, which stand in.")
+    @Nullable
+    Path credentials;
+
+    @Override
+    public Integer call() throws IOException {
+        // A survivor that restarts during a recovery is forced again, and so needs another token.
+        for (int tokens = 0; ; tokens++) {
+            try {
+                if (tokens == 0) {
+                    run(Map.of(LOST, lost));
+                } else {
+                    runWithNewToken();
+                }
+                return 0;
+            } catch (CompletionException failure) {
+                boolean needsToken =
+                        failure.getCause() instanceof Refusal refusal && NEW_TOKEN.equals(refusal.parameter());
+                if (!needsToken || tokens == MOST_TOKENS) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    /** A token from an earlier run is never sent again, since the servers that are lost now may know it. */
+    private void runWithNewToken() throws IOException {
+        String token = Secrets.newOperatorToken();
+        Path file = unusedFile();
+        PrivateFiles.write(file, token + "\n");
+        System.out.println("The map must be forced, which replaces the operator's token. Wrote the new one to " + file
+                + ". If this is cut short, keep both tokens, and run it again.");
+        boolean inForce;
+        try {
+            inForce = run(Map.of(LOST, lost, NEW_TOKEN, token))
+                    .path("new_token_in_force")
+                    .asBoolean();
+        } catch (CompletionException failure) {
+            // If the reply was lost, the client's repeat bore a token that ended with the recovery.
+            if (!ClusterOptions.isUnauthorized(failure) || !cluster().accepts(token, "GET", "/v1/settings", null)) {
+                throw failure;
+            }
+            System.out.println("The recovery has finished, but its report was lost; see status.");
+            inForce = true;
+        }
+        if (inForce) {
+            System.out.println(
+                    "The new token is in force. Give it to everything that writes: export HARBINGER_TOKEN=$(cat " + file
+                            + ")");
+        } else {
+            System.out.println("The token in " + file + " was not needed after all, and is not in force.");
+        }
+    }
+
+    private JsonNode run(Map<String, Object> body) throws IOException {
+        StandInToken standIn = credentials == null ? null : StandInToken.load(credentials);
+        JsonNode reply = cluster()
+                .asOperator(
+                        standIn,
+                        operator ->
+                                operator.call("POST", "/v1/recoveries", body).join());
+        reply.path("done").forEach(line -> System.out.println(line.asString()));
+        return reply;
+    }
+
+    /** A file that exists may hold the token that is in force. */
+    private Path unusedFile() {
+        Path file = out;
+        for (int number = 2; Files.exists(file); number++) {
+            file = out.resolveSibling(out.getFileName() + "." + number);
+        }
+        return file;
+    }
+
+    private ClusterOptions cluster() {
+        return Objects.requireNonNull(servers).cluster;
+    }
+}

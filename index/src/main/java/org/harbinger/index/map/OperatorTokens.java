@@ -1,0 +1,66 @@
+package org.harbinger.index.map;
+
+import java.util.List;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.Recovery;
+
+/**
+ * How a forced recovery of the map replaces the operator's token. The servers that it leaves behind may come back and
+ * serve as the old cluster, since nothing need tell them of it. They do not know the new token, so they acknowledge nothing
+ * to a writer who has it. See journal/bug-survivor-from-the-past.md.
+ */
+public final class OperatorTokens {
+    /** The field of a recovery's request, which a refusal names when it needs a new token. */
+    public static final String NEW_TOKEN = "new_token";
+
+    private OperatorTokens() {}
+
+    /** Whether a recovery has forced the map, and was interrupted before it replaced the token. */
+    public static boolean isReplacementDue(Topology map) {
+        return map.isRecovering() && recoveryOf(map).getTokenDue();
+    }
+
+    /**
+     * The hashes of the tokens that an unfinished recovery has replaced. They can still run it again, since the operator
+     * may not know how far it got. Replacing the token by hand ends that.
+     */
+    public static List<String> replacedByRecovery(Topology map) {
+        Recovery recovery = recoveryOf(map);
+        return map.isRecovering() && recovery.getNewTokenHash().equals(map.operatorTokenHash())
+                ? recovery.getReplacedTokenHashesList()
+                : List.of();
+    }
+
+    /** Refuses a hash that is empty, or of a token that the servers left behind may know. */
+    public static void requireNew(String hash, Topology map) {
+        if (hash.isEmpty()
+                || hash.equals(map.operatorTokenHash())
+                || replacedByRecovery(map).contains(hash)) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    NEW_TOKEN,
+                    "forcing the map replaces the operator's token, so " + NEW_TOKEN
+                            + " must hold one that this cluster has never had; `harbinger servers recover` makes one");
+        }
+    }
+
+    /** The entry by which the run of {@code epoch} replaces the token. */
+    public static Entry replace(long epoch, Topology seen, String hash) {
+        requireNew(hash, seen);
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen).setOperatorTokenHash(hash);
+        cluster.getRepairsBuilder()
+                .getRecoveryBuilder()
+                .setTokenDue(false)
+                .setNewTokenHash(hash)
+                .clearReplacedTokenHashes()
+                .addAllReplacedTokenHashes(replacedByRecovery(seen))
+                .addReplacedTokenHashes(seen.operatorTokenHash());
+        return Entries.of(cluster);
+    }
+
+    private static Recovery recoveryOf(Topology map) {
+        return map.cluster().getRepairs().getRecovery();
+    }
+}

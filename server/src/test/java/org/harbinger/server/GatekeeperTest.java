@@ -1,0 +1,128 @@
+package org.harbinger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.server.http.Route.Access.APP;
+import static org.harbinger.server.http.Route.Access.OPERATOR;
+import static org.harbinger.server.http.Route.Access.RECOVERING_OPERATOR;
+
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.Founding;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.map.Settings;
+import org.harbinger.runtime.Role;
+import org.harbinger.server.http.Route;
+import org.harbinger.sim.Machine;
+import org.harbinger.sim.Simulation;
+import org.harbinger.wire.Problem;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The statuses that keys and tokens get from one server of three simulated ones, while it is in trouble. */
+class GatekeeperTest {
+    private static final Map<String, String> SEEDS = Map.of("s0", "s0:1", "s1", "s1:1", "s2", "s2:1");
+
+    private final Simulation sim = new Simulation(1);
+    private final List<Machine> machines = List.of("s0", "s1", "s2").stream()
+            .map(name -> sim.addMachine(name, Role.SERVER, 2))
+            .toList();
+    private final IndexNode node =
+            machines.stream().map(GatekeeperTest::start).toList().getFirst();
+    private Gatekeeper gatekeeper;
+
+    @BeforeEach
+    void create(@TempDir Path credentials) throws IOException {
+        ClusterFolder.create(credentials);
+        gatekeeper = new Gatekeeper(node, StandInToken.load(credentials), Origins.NONE);
+        await(node.createCluster(new Founding(Secrets.hash("first"), Settings.DEFAULT, 1)));
+        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 1_000)));
+        sim.runFor(Duration.ofSeconds(10));
+    }
+
+    @Test
+    void shouldSendKeysElsewhereWhileItsMapLoopIsStalled() {
+        machines.getFirst().stallLastLoop(Duration.ofSeconds(2));
+        sim.runFor(Duration.ofSeconds(1));
+
+        assertThat(withKey("secret")).isEqualTo(503);
+        assertThat(withKey("made meanwhile")).isEqualTo(503);
+        assertThat(withToken(APP, "first")).isEqualTo(503);
+        assertThat(withToken(OPERATOR, "made meanwhile")).isEqualTo(503);
+        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(200);
+        assertThat(status(APP, "Accept", "*/*")).isEqualTo(200);
+
+        sim.runFor(Duration.ofMillis(1_100));
+        assertThat(withKey("secret")).isEqualTo(200);
+        assertThat(withKey("never made")).isEqualTo(401);
+    }
+
+    @Test
+    void shouldNeitherTakeNorRefuseARevokedKeyUntilThatIsSaved() {
+        await(node.admin().putKey(new ApiKey("other", Secrets.hash("kept"), 1_000)));
+        machines.getFirst().disk().setFullFor("map.c");
+        await(node.admin().deleteKey("app"));
+        sim.runFor(Duration.ofSeconds(3));
+
+        assertThat(withKey("secret")).isEqualTo(503);
+        assertThat(withKey("kept")).isEqualTo(200);
+
+        machines.getFirst().disk().setFull(false);
+        sim.runFor(Duration.ofSeconds(2));
+        assertThat(withKey("secret")).isEqualTo(401);
+    }
+
+    @Test
+    void shouldTakeTheTokenThatARecoveryReplacedOnlyToFinishIt() {
+        machines.subList(1, 3).forEach(Machine::losePower);
+        sim.runFor(Duration.ofSeconds(20));
+        assertThat(withKey("secret")).as("while the map has no majority").isEqualTo(200);
+
+        CompletableFuture<?> recovery = node.admin().forceRecovery(List.of("s1", "s2"), Secrets.hash("second"));
+        while (withToken(OPERATOR, "first") != 401) {
+            assertThat(recovery).isNotDone();
+            sim.runFor(Duration.ofMillis(10));
+        }
+        assertThat(withToken(APP, "first")).isEqualTo(401);
+        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(200);
+        assertThat(withToken(RECOVERING_OPERATOR, "second")).isEqualTo(200);
+
+        await(recovery);
+        await(node.revocations().awaitSaved());
+        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(401);
+        assertThat(withToken(OPERATOR, "second")).isEqualTo(200);
+    }
+
+    private static IndexNode start(Machine machine) {
+        return IndexNode.start(machine.boot(), new NodeConfig(machine.name(), machine.name() + ":1", "", "", SEEDS));
+    }
+
+    private void await(CompletableFuture<?> step) {
+        sim.await(step, Duration.ofMinutes(2));
+    }
+
+    private int withKey(String secret) {
+        return status(APP, "X-Api-Key", secret);
+    }
+
+    private int withToken(Route.Access access, String token) {
+        return status(access, "Authorization", "Bearer " + token);
+    }
+
+    private int status(Route.Access access, String header, String value) {
+        try {
+            gatekeeper.check(access, new DefaultHttpHeaders().add(header, value));
+            return 200;
+        } catch (Refusal refusal) {
+            return Problem.statusOf(refusal.code());
+        }
+    }
+}
