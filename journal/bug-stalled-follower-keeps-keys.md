@@ -1,4 +1,4 @@
-# A server with a stalled loop goes by old keys (open)
+# A server with a stalled loop goes by old keys
 
 **How it showed.** In [a promise check](promise-check.md) of five real servers, one refused a new key 1.14 s after its acknowledgement (P69). The manual promises a second, unless a server is cut off.
 There was no fault. The cores were 1 to 3% idle, and replicas were moving. That server followed the map, refused the key in 2 ms, and gave complete answers all through that second. It was 1 of the run's 921 tries.
@@ -6,6 +6,17 @@ There was no fault. The cores were 1 to 3% idle, and replicas were moving. That 
 **Cause.** A key's write is acknowledged once the map's majority has it. A server that holds the map hears of changes only from its own replica, and `Gatekeeper` checks keys on other loops, without asking how far behind that is.
 So while the replica's loop is held up, the server refuses a new key and **takes a revoked one.** The record does not show what held that replica up; a lack of CPU is likeliest.
 
-**What was tried.** No fix: it was traced after the last change to the product. An acknowledgement could wait for every running server, as that of [a kind's change](bug-shard-goes-by-old-map.md) does.
+| Option | Verdict |
+|---|---|
+| The acknowledgement waits for every running server, as that of [a kind's change](bug-shard-goes-by-old-map.md) does | One stalled server would delay or fail the revocation of a leaked key, and would still take the key meanwhile. |
+| A server takes keys only under a lease from the map's leader | It covers every cause, but a map with no majority would stop every app that has a key. |
+| **A server watches its own loops** | It needs no other server, so it cannot mistake a stuck map for a stall. |
 
-**Test.** `StalledMapFollowerTest` is expected to fail. With one loop held up for 4 s, the revoked key stays in that server's map for over 3.5 s.
+**Fix.** Every 100 ms `MapLoopWatch` sends a task from the network loop, through the loop of the map's replica, to the loop of the cached map. If none that was sent in the last 750 ms has got through, keys get a 503.
+So does the token in a search. The operator's own routes stay open, since their writes are judged again as they commit, and requests without a key are served as before.
+
+**Test.** `StalledMapFollowerTest` looks every millisecond from one second after the revocation until well after the stall. It has a hung disk too, and a minute without a majority. `GatekeeperTest` has the statuses.
+
+**Cost.** Thirty tiny tasks a second, and one clock reading for each request. After a pause of the whole process of over 0.65 s, the keyed requests that waited through it may get a 503.
+
+**Left.** A server that is cut off goes by what it last heard, as the manual says.

@@ -1,4 +1,6 @@
-# Lost servers return, and there is nobody to wait for (two cases open)
+# Lost servers return, and there is nobody to wait for
+
+The first sections tell how the lost servers were made to wait. [The last](#a-new-token) closes the cases in which they cannot be.
 
 **How it showed.** Found by reading the code, while [the wait](waiting-after-a-power-cut.md) was designed, and shown in the simulation. Servers that a recovery wrote off start on their folders while all that went on are silent.
 They serve as the old cluster, and what they acknowledge is set aside later, if:
@@ -61,3 +63,27 @@ Nothing else gives evidence that can be relied on:
 What they acknowledged is kept in the `written-off-*` files, and can be [read from there](../docs/operations.md#a-lost-server-that-returns).
 
 **To avoid it,** empty a server's folder when it is removed, and start lost servers empty or while the cluster serves.
+
+## A new token
+
+The table above dismissed clients, since they need not call. But the writes that get lost are made by a client, and that client can carry the evidence: the operator's token.
+If every forced recovery of the map replaces it, the old cluster may still serve, but it refuses everyone who has the new one. The two histories of each pair now differ in the one message that matters.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Who makes the token? | The server, in its reply; or the command | The command, which saves it first. A lost reply would otherwise lock the operator out in a disaster. |
+| When is it saved? | Before every run; or when the server asks | When the server refuses with a 409 that names `new_token`. That costs one more look at the cluster, about 5 s. A run after a power cut, which forces nothing, leaves no file. |
+| Does a second run use the same file? | Use it again; or make another | Another, with a number. A file from an earlier recovery holds a token that the servers lost this time know, or one that was since replaced because it leaked. |
+| How does a second run get in? | The command tries both tokens; or the map takes the old one | The map takes it, for `recover` and `status` only, until the recovery ends or the token is replaced by hand. That also serves a plain HTTP client's repeat. |
+| Where is the token set? | In the entry that forces the map; or in a step after it | A step after it. The first design had it in the entry. But the request is let in by the server's cached map, and the survivor's log may end in a replacement that no cache has seen. The replaced token would then have chosen the next one. So the entry only marks a token as due, the next step judges the caller by the revived map, and no run can end while one is due. |
+
+A wrong guess: that a second run would usually keep the first run's token. A lone survivor that restarts must be forced again, and so needs a third. A test showed it, and the command now makes one when asked.
+
+**Deleted.** The trial write beside the credentials, its service, and the refusal to recover beside a read-only folder. `recovered-NAME` stays where it can be written, since it also keeps the old cluster from answering searches.
+
+**Tests.** The two expected failures now write with the new token, and pass; so does case 1a. `RecoveryTokenTest` has the interruptions, `GatekeeperTest` what each token may do, and `RecoverCommandTest` the files.
+On three real servers, a recovery was killed together with its survivor just after the token was replaced, and was run again with the old token. The survivor was then put back from before it, and all three old servers gave the new token a 401.
+
+**What can still lose a write.** All of these must hold: the writer still uses a token from before the recovery; the lost servers start on their folders while every server that went on is silent; and it is case 1a, 2 or 3.
+Such a writer got only 401s from the recovered cluster, so it has been failing since the recovery. Case 1a is new in this list, since a recovery beside read-only credentials used to be refused.
+In the same cases the old cluster answers searches from its old data, and spends budgets beside the other.
