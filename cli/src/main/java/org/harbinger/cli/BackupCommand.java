@@ -44,9 +44,13 @@ final class BackupCommand implements Runnable {
     /** Gives the number of sensors saved: all that stayed registered, each as it was at some moment of the call. */
     static long save(Operator operator, Path file) {
         Wholeness whole = Wholeness.require(operator);
+        String mark = operator.call("POST", "/v1/backups", null)
+                .join()
+                .path("backup_mark")
+                .asString();
         BackupFile.Catalog catalog = catalogOf(operator);
         BackupFile.Origin origin =
-                new BackupFile.Origin(whole.basis().cluster(), whole.basis().kindsWithMaxAge());
+                new BackupFile.Origin(whole.basis().cluster(), whole.basis().kindsWithMaxAge(), mark);
         Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
             requireCovered(operator, catalog, sensors);
             return BackupFile.Lines.of(sensors);

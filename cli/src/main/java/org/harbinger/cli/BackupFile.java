@@ -49,9 +49,20 @@ final class BackupFile {
     /** The first line: the catalog, with its origin as one more field. */
     record Head(Catalog catalog, Origin origin) {}
 
-    /** As in {@link RestoreBasis}. Older backups have none. */
-    record Origin(String cluster, @Nullable List<String> kindsWithMaxAge) {
-        static final Origin UNKNOWN = new Origin("", null);
+    /**
+     * As in {@link RestoreBasis}. Older backups have none.
+     *
+     * @param backupMark by which its cluster can tell that it has gained no sensor since; null in a backup of 0.2.0
+     */
+    record Origin(
+            String cluster,
+            @Nullable List<String> kindsWithMaxAge,
+            @Nullable String backupMark) {
+        static final Origin UNKNOWN = new Origin("", null, null);
+
+        String markOrNone() {
+            return backupMark == null ? "0" : backupMark;
+        }
     }
 
     /** Everything but the sensors. A kind model's id is its kind. */
@@ -94,7 +105,8 @@ final class BackupFile {
                     null,
                     false,
                     one.liabilities(),
-                    one.movedAt());
+                    one.movedAt(),
+                    one.smallMoves());
         }
 
         List<SensorState> parse() {

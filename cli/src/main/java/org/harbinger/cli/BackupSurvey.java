@@ -54,6 +54,7 @@ final class BackupSurvey {
                     file, batch -> pipeline.submit(() -> checked(batch), all -> all.forEach(this::note)));
             pipeline.finish();
             check(head.catalog());
+            var _ = RestoreRoutes.markOf(head.origin().markOrNone());
             head.catalog().kinds().forEach(kind -> kinds.remove(kind.name()));
             kindsHere.forEach(kind -> kinds.remove(kind.name()));
             Refusal.require(kinds.isEmpty(), "kinds", "lacks " + kinds + ", of which it has sensors");

@@ -20,6 +20,7 @@ import org.harbinger.index.map.Settings;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.RestoreBasis;
+import org.harbinger.wire.Url;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.util.RawValue;
 
@@ -37,7 +38,6 @@ final class CatalogRestore {
     private final RestoreBasis basis;
     private final boolean keepsChoices;
     private final Set<String> notes = new LinkedHashSet<>();
-    private final List<String> restoredKeys = new ArrayList<>();
     private final List<String> restoredKinds = new ArrayList<>();
 
     CatalogRestore(Operator operator, BackupFile.Head head, RestoreBasis basis) {
@@ -51,7 +51,7 @@ final class CatalogRestore {
     }
 
     /** Whether the backup is known to be of this very cluster. */
-    boolean isOwn() {
+    private boolean isOwn() {
         return !basis.cluster().isEmpty()
                 && basis.cluster().equals(head.origin().cluster());
     }
@@ -93,19 +93,34 @@ final class CatalogRestore {
         note("Kept this cluster's own value of the settings", kept);
     }
 
-    /** The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. */
+    /**
+     * The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. A new cluster
+     * cannot know which were revoked after the backup, so all that it now has from there are named, on every run.
+     */
     private void restoreKeys(Catalog present) {
+        List<String> restored = new ArrayList<>();
         List<String> leftOut = new ArrayList<>();
-        for (BackupFile.Key key : lacking(saved.keys(), present.keys(), BackupFile.Key::name)) {
-            boolean taken = !isOwn()
+        for (BackupFile.Key key : saved.keys()) {
+            if (!isOwn()
                     && operator.call("POST", "/v1/restores/current/keys", key)
                                     .join()
                                     .path("saved")
                                     .asInt()
-                            == 1;
-            (taken ? restoredKeys : leftOut).add(key.name());
+                            == 1) {
+                restored.add(key.name());
+            } else if (present.keys().stream().noneMatch(here -> here.name().equals(key.name()))) {
+                leftOut.add(key.name());
+            } else if (!isOwn()
+                    && present.keys().stream()
+                            .anyMatch(here -> here.secretHash().equals(key.secretHash()))) {
+                restored.add(key.name()); // An earlier run brought it, and its quota has been changed since.
+            }
         }
-        note("Restored the keys", restoredKeys);
+        if (!restored.isEmpty()) {
+            notes.add("Restored the keys: " + String.join(", ", restored) + ".");
+            notes.add("Any of them that was revoked or replaced after the backup works again."
+                    + " Revoke it with: harbinger keys revoke NAME");
+        }
         note("Left out the keys that were revoked or replaced here", leftOut);
     }
 
@@ -121,8 +136,11 @@ final class CatalogRestore {
             if (kind.equals(old)) {
                 continue;
             }
-            if (old == null || (!keepsChoices && Kind.BUILT_IN.contains(old) && makeWay(old, kind, present))) {
+            boolean mayChange = old != null && !keepsChoices && Kind.BUILT_IN.contains(old);
+            if (old == null || (mayChange && old.equals(kind.withMaxAgeSeconds(null)))) {
                 operator.putKind(kind).join();
+                restoredKinds.add(kind.name());
+            } else if (mayChange && replace(kind, present)) {
                 restoredKinds.add(kind.name());
             } else {
                 (old.family() == kind.family() ? kept : ofOtherFamily).add(kind.name());
@@ -141,18 +159,16 @@ final class CatalogRestore {
     }
 
     /**
-     * Another family, unit, range or fault code would change what the kind's values mean, so it must be deleted first. False
+     * Another family, unit, range or fault code would change what the kind's values mean, so it must start afresh. False
      * if it has sensors or a model.
      */
-    private boolean makeWay(Kind old, Kind kind, Catalog present) {
-        if (old.equals(kind.withMaxAgeSeconds(null))) {
-            return true;
-        }
-        if (present.kindModels().stream().anyMatch(model -> model.id().equals(old.name()))) {
+    private boolean replace(Kind kind, Catalog present) {
+        if (present.kindModels().stream().anyMatch(model -> model.id().equals(kind.name()))) {
             return false;
         }
         try {
-            operator.deleteKind(old.name()).join();
+            operator.call("PUT", "/v1/restores/current/kinds/" + Url.encode(kind.name()), kind)
+                    .join();
             return true;
         } catch (CompletionException failure) {
             if (failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.CONFLICT) {

@@ -123,7 +123,7 @@ final class RestoreCommand implements Runnable {
         }
         survey.arrivals.announce(new RemoteRegistry(operator));
         long added = restoreSensors(operator, file, steps.run(() -> kindsInAnotherUnit(operator, survey.head)));
-        Map<String, Object> end = Map.of("own_backup", catalog.isOwn(), "epoch", basis.epoch());
+        Map<String, Object> end = Map.of("backup_mark", survey.head.origin().markOrNone(), "epoch", basis.epoch());
         JsonNode missing = steps.run(() ->
                         operator.call("POST", CURRENT + "/end" + ofFile, end).join())
                 .path("missing");

@@ -159,13 +159,52 @@ class BackupFilesTest {
     }
 
     @Test
+    void smallMovesAddUpAcrossABackup() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            Sensor first = server.operator.sensor("d1").join().sensor();
+            // Each step is 8.9 m.
+            server.operator
+                    .putSensor(Sensor.of("d1", first.kind(), "g", first.lat() + 8e-5, first.lon()))
+                    .join();
+
+            BackupCommand.save(server.operator, file);
+            RestoreCommand.restore(spare.operator, file);
+            assertThat(spare.operator.sensor("d1").join().movedAt()).isNull();
+            spare.operator
+                    .putSensor(Sensor.of("d1", first.kind(), "g", first.lat() + 16e-5, first.lon()))
+                    .join();
+
+            assertThat(spare.operator.sensor("d1").join().movedAt()).isNotNull();
+        }
+    }
+
+    @Test
+    void backupsShareAMarkUntilASensorIsAdded() throws IOException {
+        try (OneServer server = withASensor("cluster", "g", "d1")) {
+            String first = markOfNewBackup(server, "first");
+            assertThat(markOfNewBackup(server, "second")).isEqualTo(first).isNotEqualTo("0");
+
+            server.operator.putSensor(Sensor.of("d2", "bike-dock", "g", 10, 10)).join();
+
+            assertThat(markOfNewBackup(server, "third")).isNotIn(first, "0");
+        }
+    }
+
+    private String markOfNewBackup(OneServer server, String name) throws IOException {
+        BackupCommand.save(server.operator, folder.resolve(name));
+        return BackupFile.read(folder.resolve(name), _ -> {}).origin().markOrNone();
+    }
+
+    @Test
     void whatArmsHaveLeftASensorWithGoesThroughABackup() throws IOException {
         Path file = folder.resolve("backup.jsonl.gz");
         try (OneServer server = withASensor("cluster", "g", "d1");
                 OneServer spare = new OneServer(folder.resolve("spare"))) {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
             Liabilities owed = new Liabilities(30, 1, true, 20_000);
-            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed, null);
+            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed, null, null);
             BackupFile.write(
                     file,
                     BackupCommand.catalogOf(server.operator),
@@ -254,6 +293,7 @@ class BackupFilesTest {
                             0,
                             null,
                             false,
+                            null,
                             null,
                             null))
                     .toList();

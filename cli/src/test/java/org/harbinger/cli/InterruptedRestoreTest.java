@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup of one sensor behind a running gateway, whose restore meets lost replies and refusals. */
 @Timeout(120)
@@ -172,7 +171,6 @@ class InterruptedRestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the kind is deleted and put again in two calls", withExceptions = AssertionError.class)
     void aRestoreThatIsStoppedAndAbandonedLeavesNoBuiltInKindDeleted() throws IOException {
         Path changed = folder.resolve("changed.jsonl.gz");
         old.operator
@@ -180,12 +178,16 @@ class InterruptedRestoreTest {
                 .join();
         BackupCommand.save(old.operator, changed);
         try (OneServer spare = new OneServer(folder.resolve("spare"));
-                Meddler proxy = new Meddler(spare, once("PUT /v1/kinds/river-gauge", Fate.UNAUTHORIZED))) {
+                Meddler proxy = new Meddler(spare, once("PUT /v1/.*kinds/river-gauge", Fate.UNAUTHORIZED))) {
             var _ = catchThrowable(() -> RestoreCommand.restore(proxy.operator, changed));
 
             spare.operator.remove("/v1/restores/current").join();
 
             assertThat(spare.operator.kinds().join()).extracting(Kind::name).contains("river-gauge");
+
+            RestoreCommand.restore(proxy.operator, changed);
+
+            assertThat(spare.operator.kinds().join()).extracting(Kind::unit).contains("mm");
         }
     }
 

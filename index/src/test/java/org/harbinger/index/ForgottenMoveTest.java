@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
 class ForgottenMoveTest implements Radio {
@@ -103,7 +102,6 @@ class ForgottenMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "a backup does not hold where small moves began", withExceptions = AssertionError.class)
     void shouldAddUpSmallMovesAcrossARestore() {
         cluster.await(cluster.registry().put(at(BEFORE.lat() + 8e-5)));
         restoreIntoANewCluster();
@@ -114,7 +112,6 @@ class ForgottenMoveTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(value = "a backup does not hold removed ids", withExceptions = AssertionError.class)
     void shouldTakeNoSampleFromBeforeARemovalAfterARestore() {
         cluster.await(cluster.registry().delete(BEFORE.id()));
         restoreIntoANewCluster();
@@ -124,18 +121,24 @@ class ForgottenMoveTest implements Radio {
         assertThat(read(MOVED).reading()).isNull();
     }
 
+    /** No backup can hold a life that began after it. */
+    @Test
+    void shouldTakeOnlySamplesFromAfterARestoreOfAnIdThatTheBackupNeverKnew() {
+        restoreIntoANewCluster(List.of());
+
+        asked.await(asked.registry().put(MOVED));
+        assertThat(read(MOVED).reading()).isNull();
+
+        asked.runSeconds(600); // Its budget counts as spent.
+        sampledMillis = asked.sim.nowMillis();
+        assertThat(read(MOVED).reading()).isNotNull();
+    }
+
     private void restoreIntoANewCluster() {
-        List<BackedUp> saved = cluster.listAll().stream()
-                .map(one -> new BackedUp(
-                        one.sensor(),
-                        one.reading(),
-                        0,
-                        false,
-                        one.model(),
-                        false,
-                        one.liabilities(),
-                        one.movedAtMillis()))
-                .toList();
+        restoreIntoANewCluster(cluster.listAll().stream().map(BackedUp::of).toList());
+    }
+
+    private void restoreIntoANewCluster(List<BackedUp> saved) {
         asked = withGauge(new TestCluster(6, 1));
         asked.sim.runFor(Duration.ofNanos(cluster.sim.nowNanos() - asked.sim.nowNanos()));
         asked.await(asked.admin().markRestore(true));

@@ -124,14 +124,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
             cluster.runSeconds(backupAfterSeconds);
             restoreIntoANewCluster(cluster.listAll().stream()
                     .map(one -> new BackedUp(
-                            one.sensor(),
-                            one.reading(),
-                            0,
-                            false,
-                            one.model(),
-                            false,
-                            one.liabilities(),
-                            one.movedAtMillis()))
+                            one.sensor(), one.reading(), 0, false, one.model(), false, one.liabilities(), one.stay()))
                     .toList());
         };
 

@@ -13,6 +13,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
+import org.harbinger.index.map.BackupMark;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -36,7 +37,7 @@ class MisdatedEvidenceTest {
         next.await(next.admin().markRestore(true));
         next.await(next.admin().beginRestore(1_000));
         next.await(next.admin().restoreSensors(backup));
-        next.await(next.admin().endRestore(false));
+        next.await(next.admin().endRestore(BackupMark.NONE));
 
         next.runSeconds(AHEAD_SECONDS + 60);
 

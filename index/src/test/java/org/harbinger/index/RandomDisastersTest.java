@@ -46,6 +46,8 @@ class RandomDisastersTest {
     /** Whether a disk has been wiped or damaged since the cluster was last healthy. */
     private boolean diskLost;
 
+    private long backupMark;
+
     static LongStream seeds() {
         long first = Long.getLong("recoveries.first", 0);
         return LongStream.range(first, first + Long.getLong("recoveries.seeds", 6));
@@ -63,6 +65,7 @@ class RandomDisastersTest {
             for (int round = 0; round < 2; round++) {
                 traffic.demandDocks(random.nextBoolean() ? 20 : 600);
                 awaitHealth();
+                backupMark = cluster.await(cluster.admin().beginBackup());
                 List<BackedUp> backup = cluster.listAll().stream()
                         .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model()))
                         .toList();
@@ -301,7 +304,7 @@ class RandomDisastersTest {
         return admin.markRestore(true)
                 .thenCompose(_ -> admin.beginRestore(highestSeq))
                 .thenCompose(_ -> admin.restoreSensors(backup))
-                .thenCompose(_ -> admin.endRestore(true));
+                .thenCompose(_ -> admin.endRestore(backupMark));
     }
 
     private Object persist(String what, Supplier<CompletableFuture<?>> command) {

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.BackupMark;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -81,7 +82,7 @@ class RandomRestoresTest {
         cluster.sim.runFor(Duration.ofMillis(random.nextInt(150)));
         cluster.await(cluster.admin().beginRestore(highestSeq));
         cluster.await(cluster.admin().restoreSensors(backup));
-        assertThat(cluster.await(cluster.admin().endRestore(true))).isEmpty();
+        assertThat(cluster.await(cluster.admin().endRestore(BackupMark.NONE))).isEmpty();
         assertThat(cluster.listAll()).hasSize(DOCKS);
         look();
         cluster.await(cluster.registry().putAll(sensors));

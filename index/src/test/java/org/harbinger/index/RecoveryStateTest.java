@@ -17,6 +17,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.Test;
 /** What the map keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
 class RecoveryStateTest {
     private static final List<String> LOST = List.of("s0", "s1");
+
+    private long mark;
 
     @Test
     void shouldStayClosedAfterAnInterruptionAndThenTellOfEveryRun() {
@@ -158,6 +161,7 @@ class RecoveryStateTest {
     void shouldStillOwnUpToMissingSensorsOnceTheRowsThatNamedThemAreLost() {
         TestCluster cluster = new TestCluster(6, 10);
         List<Sensor> sensors = cluster.register(150);
+        mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
         Topology map = cluster.node().topology();
         List<String> ofShard = sensors.stream()
@@ -205,7 +209,8 @@ class RecoveryStateTest {
         cluster.await(cluster.admin().forceRecovery(LOST));
         assertThat(cluster.listAll()).isEmpty();
 
-        assertThat(cluster.refusal(cluster.admin().endRestore(true, epoch)).code())
+        assertThat(cluster.refusal(cluster.admin().endRestore("", BackupMark.NONE, epoch))
+                        .code())
                 .isEqualTo(Code.CONFLICT);
         assertThat(cluster.search("s2", TestCluster.everything()).complete()).isFalse();
     }
@@ -214,6 +219,7 @@ class RecoveryStateTest {
     void shouldGoOnFromASurvivorThatWasBeingDrained() {
         TestCluster cluster = new TestCluster(5, 4);
         List<Sensor> sensors = cluster.register(120);
+        mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
         String survivor =
                 cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
@@ -233,6 +239,7 @@ class RecoveryStateTest {
     void shouldKeepNothingOnOneDiskBesideAServerThatWasBeingDrained() {
         TestCluster cluster = new TestCluster(5, 5);
         List<Sensor> sensors = cluster.register(120);
+        mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
         String survivor =
                 cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
@@ -304,7 +311,7 @@ class RecoveryStateTest {
         cluster.runSeconds(120);
     }
 
-    private static List<String> restore(TestCluster cluster, List<Sensor> sensors) {
+    private List<String> restore(TestCluster cluster, List<Sensor> sensors) {
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
         CompletableFuture<?> loaded = cluster.admin()
@@ -312,7 +319,7 @@ class RecoveryStateTest {
                         .map(one -> new BackedUp(one, null, 0, false, ByteString.EMPTY))
                         .toList());
         cluster.await(loaded);
-        return cluster.await(cluster.admin().endRestore(true));
+        return cluster.await(cluster.admin().endRestore(mark));
     }
 
     private static List<String> holders(Topology map, Sensor sensor) {

@@ -112,7 +112,7 @@ class RestoreInAStormTest {
                         one.model(),
                         one.modelOutdated(),
                         one.liabilities(),
-                        one.movedAtMillis()))
+                        one.stay()))
                 .toList();
         heir.sim.runFor(
                 Duration.ofNanos(old.sim.nowNanos() - heir.sim.nowNanos()).plusSeconds(10));

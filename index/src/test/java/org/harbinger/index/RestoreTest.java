@@ -23,6 +23,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,7 +96,7 @@ class RestoreTest {
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
         cluster.await(cluster.admin().restoreSensors(List.of(new BackedUp(dock, null, 0, false, ByteString.EMPTY))));
-        assertThat(cluster.await(cluster.admin().endRestore(true))).isEmpty();
+        assertThat(cluster.await(cluster.admin().endRestore(BackupMark.NONE))).isEmpty();
 
         cluster.assertHolds(List.of(dock));
     }
@@ -139,7 +140,7 @@ class RestoreTest {
         cluster.await(admin.markRestore(true));
         cluster.await(admin.beginRestore(0));
         assertThat(cluster.await(admin.restoreSensors(backup)).created()).isEqualTo(20);
-        assertThat(cluster.await(admin.endRestore(true))).isEmpty();
+        assertThat(cluster.await(admin.endRestore(BackupMark.NONE))).isEmpty();
 
         backup.forEach(one -> sensors.add(one.sensor()));
         assertThat(cluster.listAll()).extracting(Registered::sensor).containsExactlyInAnyOrderElementsOf(sensors);

@@ -321,7 +321,7 @@ class ApiTest {
         refusal(400, "POST", "/v1/restores", "{'highest_seq':4503599627370496}");
         ok("POST", "/v1/restores", "{'highest_seq':5}");
         ok("GET", "/v1/restores/basis", "");
-        ok("POST", "/v1/restores/current/end", "{'own_backup':true}");
+        ok("POST", "/v1/restores/current/end", "{'backup_mark':'0'}");
         ok("POST", "/v1/recoveries", "{'lost_servers':[]}");
         ok("POST", "/v1/splits", "{'count':1}");
         assertThat(fetch("GET", "/metrics", "", Map.of()).body())

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
  * @param liabilities null if it has none
  * @param movedAt when it came to its place or kind from another; null if it never did
+ * @param smallMoves null unless its place has changed by under 10 m since
  */
 public record SensorState(
         @JsonUnwrapped Sensor sensor,
@@ -32,7 +33,11 @@ public record SensorState(
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] model,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Liabilities liabilities,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant movedAt) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant movedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SmallMoves smallMoves) {
+
+    /** Where a sensor was before moves that were too small to count, and when it made the last. They add up. */
+    public record SmallMoves(double fromLat, double fromLon, Instant lastAt) {}
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 

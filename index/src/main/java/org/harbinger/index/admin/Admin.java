@@ -113,6 +113,9 @@ public interface Admin {
     /** Deletes a kind that has no sensors, with its shared model, and says whether there was one. */
     CompletableFuture<Boolean> deleteKind(String name);
 
+    /** As {@link #deleteKind} and then {@link #putKind}, with no moment at which the kind is gone. */
+    CompletableFuture<Void> replaceKind(Kind kind);
+
     /**
      * Begins a restore, during which no answer is complete and new gateways start paused; or abandons it, and with it
      * whatever a recovery found missing. Gives whether answers were incomplete before.
@@ -131,20 +134,19 @@ public interface Admin {
      * Ends a restore whose backup has been loaded. Gives lines about the sensors that a recovery lost and that are still
      * missing, and other backups that are unfinished; if there are any, answers stay incomplete.
      *
-     * @param ownBackup whether it is of this cluster, and so makes up for lost sensors that nothing names
+     * @param backupMark as {@link #beginBackup} gave it. Lost sensors that nothing names count as restored only if it
+     *     shows that none was added after the backup began.
      * @param epoch the map's when the restore began. A recovery since may have lost what was loaded, so the call is refused.
      */
-    CompletableFuture<List<String>> endRestore(String backup, boolean ownBackup, long epoch);
+    CompletableFuture<List<String>> endRestore(String backup, long backupMark, long epoch);
 
-    /** The same, for a backup without a name. */
-    default CompletableFuture<List<String>> endRestore(boolean ownBackup, long epoch) {
-        return endRestore("", ownBackup, epoch);
+    /** The same, for a backup without a name, and a restore that no recovery can have overlapped. */
+    default CompletableFuture<List<String>> endRestore(long backupMark) {
+        return currentTopology().thenCompose(now -> endRestore("", backupMark, now.epoch()));
     }
 
-    /** The same, for a restore that no recovery can have overlapped. */
-    default CompletableFuture<List<String>> endRestore(boolean ownBackup) {
-        return currentTopology().thenCompose(now -> endRestore(ownBackup, now.epoch()));
-    }
+    /** Gives the {@link org.harbinger.index.map.BackupMark} of a backup that lists the sensors after this call. */
+    CompletableFuture<Long> beginBackup();
 
     /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
     CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);

@@ -25,7 +25,7 @@ import org.harbinger.index.map.wire.Entry;
  *   <li>Delete the gateway if none is, and no shard has one; and otherwise open it again.
  * </ol>
  *
- * <p>If this stops half-way, the gateway stays closed until it is deleted or put again.
+ * <p>If the request stops after the first step, {@link Removals} takes the others. Putting the gateway calls them off.
  */
 record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, String id, Patience patience) {
     /** Says whether there was such a gateway. The first look spares one that is plainly in use from being closed. */
@@ -40,7 +40,7 @@ record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, 
                 })
                 .thenCompose(closed -> closed.gateway(id) == null
                         ? CompletableFuture.completedFuture(false)
-                        : remove(closed).thenApply(_ -> true));
+                        : carryOn(closed).thenApply(_ -> true));
     }
 
     /** The entry that opens those of {@code ids} that are closed, if any is. */
@@ -58,16 +58,15 @@ record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, 
                 : List.of(Entries.of(seen.cluster().toBuilder().putClosedGateways(id, seen.version())));
     }
 
-    private CompletableFuture<Void> remove(Topology closed) {
+    /** The steps after the first. */
+    CompletableFuture<Void> carryOn(Topology closed) {
         return directory
                 .fenceGateway(id, closed.version(), patience)
                 .thenCompose(quiet -> quiet
                         ? patience.retry(writer.map()::refresh).thenCompose(this::anySensor)
                         : CompletableFuture.completedFuture(Optional.of("one that is being registered")))
-                .thenCompose(sensor -> writer.edit(
-                                patience,
-                                MapWriter.gateway(id),
-                                seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
+                .thenCompose(sensor -> writer.map()
+                        .edit(patience, seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
                         .thenAccept(_ -> refuseIfUsed(sensor)));
     }
 

@@ -1,8 +1,12 @@
 package org.harbinger.index.admin;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
@@ -12,9 +16,13 @@ import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.KindEntry;
+import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.Command;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes a kind that has no sensors, without losing one that is being registered meanwhile.
@@ -25,21 +33,28 @@ import org.harbinger.index.shard.wire.Command;
  *   <li>Doom the kind in the map if none has, and otherwise open it again.
  *   <li>Retire its shards. They linger for a while, and a server with an older map would take them for those of the
  *       next kind with this name.
- *   <li>Delete the kind and its shards.
+ *   <li>Delete the kind and its shards. If it has a replacement, add that in the same change.
  * </ol>
  *
- * <p>If this stops half-way, the kind stays closed until it is deleted or put again. Either finishes off a doomed one.
+ * <p>If the request stops after the first step, {@link Removals} takes the others. Putting the kind calls them off until it
+ * is doomed.
  */
-record KindRemoval(MapWriter writer, ShardCalls shards, Directory directory, String name, Patience patience) {
-    /** Says whether there was such a kind. */
-    CompletableFuture<Boolean> run() {
+record KindRemoval(
+        MapWriter writer,
+        ShardCalls shards,
+        Directory directory,
+        Supplier<CompletableFuture<List<String>>> runningServers,
+        String name,
+        Patience patience) {
+    /** Says whether there was such a kind. If there was none, the replacement is not added. */
+    CompletableFuture<Boolean> run(@Nullable Kind replacement) {
         return patience.retry(writer.map()::refresh)
                 .thenCompose(topology ->
                         topology.kind(name) == null || attemptIn(topology) != 0 ? Futures.done() : requireEmptyShards())
-                .thenCompose(_ -> writer.edit(patience, MapWriter.kind(name), this::closing))
+                .thenCompose(_ -> writer.edit(patience, MapWriter.kind(name), seen -> closing(seen, replacement)))
                 .thenCompose(closed -> closed.kind(name) == null
                         ? CompletableFuture.completedFuture(false)
-                        : remove(closed).thenApply(_ -> true));
+                        : carryOn(closed).thenApply(_ -> true));
     }
 
     /** Ends a removal that can no longer be called off, if there is one. */
@@ -49,7 +64,9 @@ record KindRemoval(MapWriter writer, ShardCalls shards, Directory directory, Str
         }
         List<Long> groups = groupsIn(topology);
         return Futures.each(groups, group -> patience.retry(() -> retire(group)))
-                .thenCompose(_ -> writer.map().edit(patience, seen -> deletion(seen, attemptIn(topology), groups)))
+                .thenCompose(_ -> runningServers.get())
+                .thenCompose(alive ->
+                        writer.map().edit(patience, seen -> deletion(seen, attemptIn(topology), groups, alive)))
                 .thenCompose(this::finish);
     }
 
@@ -59,9 +76,13 @@ record KindRemoval(MapWriter writer, ShardCalls shards, Directory directory, Str
 
     /** The entry that opens a kind, if it is closed. */
     static List<Entry> reopening(Topology topology, String name) {
-        return topology.cluster().containsClosedKinds(name)
-                ? List.of(Entries.of(topology.cluster().toBuilder().removeClosedKinds(name)))
-                : List.of();
+        return topology.cluster().containsClosedKinds(name) ? List.of(Entries.of(opened(topology, name))) : List.of();
+    }
+
+    private static ClusterEntry.Builder opened(Topology topology, String name) {
+        ClusterEntry.Builder cluster = topology.cluster().toBuilder();
+        cluster.getRepairsBuilder().removeReplacementKinds(name);
+        return cluster.removeClosedKinds(name).removeDoomedKinds(name);
     }
 
     /** Spares a kind that is plainly in use from being closed for a moment. */
@@ -73,26 +94,46 @@ record KindRemoval(MapWriter writer, ShardCalls shards, Directory directory, Str
         });
     }
 
-    private List<Entry> closing(Topology seen) {
-        return seen.kind(name) == null || attemptIn(seen) != 0
-                ? List.of()
-                : List.of(Entries.of(seen.cluster().toBuilder().putClosedKinds(name, seen.version())));
+    /** If a deletion is under way already, this joins it, and decides what takes the kind's place. */
+    private List<Entry> closing(Topology seen, @Nullable Kind replacement) {
+        if (seen.kind(name) == null) {
+            return List.of();
+        }
+        ClusterEntry.Builder cluster = seen.cluster().toBuilder();
+        if (attemptIn(seen) == 0) {
+            cluster.putClosedKinds(name, seen.version());
+        }
+        if (replacement == null) {
+            cluster.getRepairsBuilder().removeReplacementKinds(name);
+        } else {
+            cluster.getRepairsBuilder()
+                    .putReplacementKinds(name, Entries.of(replacement).getKind().toByteString());
+        }
+        return List.of(Entries.of(cluster));
     }
 
-    private CompletableFuture<Void> remove(Topology closed) {
+    /** The steps after the first. */
+    CompletableFuture<Void> carryOn(Topology closed) {
         return directory
                 .fence(name, closed.version(), patience)
-                .thenCompose(unused ->
-                        writer.edit(patience, MapWriter.kind(name), seen -> verdict(seen, attemptIn(closed), unused)))
+                .thenCompose(unused -> writer.map().edit(patience, seen -> verdict(seen, closed, unused)))
                 .thenCompose(judged -> {
-                    if (judged.kind(name) != null && !isDoomed(judged, name)) {
+                    // Its groups leave the map only with it, whoever finished the deletion.
+                    boolean remains = groupsIn(closed).stream().anyMatch(group -> judged.group(group) != null)
+                            || (groupsIn(closed).isEmpty() && judged.kind(name) != null);
+                    if (remains && !isDoomed(judged, name)) {
                         throw inUse();
                     }
                     return finish(judged);
                 });
     }
 
-    private List<Entry> verdict(Topology seen, long attempt, boolean unused) {
+    private List<Entry> verdict(Topology seen, Topology closed, boolean unused) {
+        if (seen.isRecovering() || seen.epoch() != closed.epoch()) {
+            // The directory that answered may have lost the kind's sensors.
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "a forced recovery has come between; see status");
+        }
+        long attempt = attemptIn(closed);
         if (attempt == 0 || attemptIn(seen) != attempt || isDoomed(seen, name)) {
             return List.of();
         }
@@ -118,14 +159,24 @@ record KindRemoval(MapWriter writer, ShardCalls shards, Directory directory, Str
     }
 
     /** Nothing if a split has brought a group that is not among those {@code retired}. */
-    private List<Entry> deletion(Topology seen, long attempt, List<Long> retired) {
+    private List<Entry> deletion(Topology seen, long attempt, List<Long> retired, List<String> alive) {
         if (attemptIn(seen) != attempt || !retired.containsAll(groupsIn(seen))) {
             return List.of();
         }
         List<Entry> entries = new ArrayList<>();
-        entries.add(
-                Entries.of(seen.cluster().toBuilder().removeClosedKinds(name).removeDoomedKinds(name)));
-        entries.add(Entries.deleted(Entries.of(seen.requireKind(name))));
+        entries.add(Entries.of(opened(seen, name)));
+        ByteString replacement =
+                seen.cluster().getRepairs().getReplacementKindsMap().get(name);
+        if (replacement == null) {
+            entries.add(Entries.deleted(Entries.of(seen.requireKind(name))));
+        } else {
+            entries.add(Entry.newBuilder()
+                    .setKind(Futures.parse(KindEntry.parser(), replacement))
+                    .build());
+            PlacementDraft layout = new PlacementDraft(seen, Map.of(), alive::contains);
+            layout.addKind(seen.requireKind(name));
+            entries.addAll(layout.changes());
+        }
         seen.groups().stream()
                 .filter(group -> group.getShard().getKind().equals(name))
                 .forEach(group -> entries.add(Entries.deleted(Entries.of(group.toBuilder()))));

@@ -262,14 +262,16 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                 .setTurnedBack(done.turnedBack().size())
                 .build();
         // Only the directory names the sensors of an emptied shard, and those that an earlier recovery found missing.
-        boolean unnamed = repairs.getLoss().getUnnamed()
-                || ((recovery.getEmptiedCount() > 0 || repairs.hasLoss())
-                        && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group)));
+        boolean namesLost = (recovery.getEmptiedCount() > 0 || repairs.hasLoss())
+                && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group));
+        boolean unnamed = namesLost || repairs.getLoss().getUnnamed();
         if (unnamed || !done.missing().isEmpty()) {
             Loss loss = repairs.hasLoss()
                     ? repairs.getLoss()
                     : Loss.newBuilder().setSinceEpoch(recovery.getEpoch()).build();
-            repairs.setLoss(RecoveryReport.naming(loss, done.missing()).setUnnamed(unnamed));
+            repairs.setLoss(RecoveryReport.naming(loss, done.missing())
+                    .setUnnamed(unnamed)
+                    .setCoveringMark(namesLost ? repairs.getBackupMark() : loss.getCoveringMark()));
             cluster.setRestoring(true);
         } else if (repairs.hasLoss()) {
             // All have been registered again, so only a restore that is under way still keeps answers incomplete.

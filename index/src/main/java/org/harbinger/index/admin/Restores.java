@@ -13,6 +13,7 @@ import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
+import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Recoveries;
@@ -28,10 +29,26 @@ import org.harbinger.runtime.Host;
 
 /** The state of a restore in the map, from its start to its end. {@link Admin} describes each step. */
 record Restores(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
+    private static final long MARK_PATIENCE_NANOS = 10_000_000_000L;
     private static final String UNNAMED = "";
+    private static final String NOT_COVERED =
+            "Sensors may still be missing: some may have been registered after this backup"
+                    + " began, or it is not of this cluster.";
     private static final String OTHERS_UNFINISHED =
             "The restore of another backup has not finished, so no answer is complete."
                     + " Unless it is running, run it again, or go on without the rest with: harbinger restore --abandon";
+
+    /** A cluster whose disks are full must still be backed up, so a failure only leaves the backup without a mark. */
+    CompletableFuture<Long> beginBackup() {
+        long fresh = host.newRandom().nextLong() | 1;
+        return map.serve(_ -> {
+            Patience brief = new Patience(host, MARK_PATIENCE_NANOS);
+            return map.edit(brief, seen -> BackupMark.setting(seen, fresh))
+                    .thenCompose(marked ->
+                            directory.fenceAll(marked.version(), brief).thenApply(_ -> BackupMark.in(marked)))
+                    .exceptionally(_ -> BackupMark.NONE);
+        });
+    }
 
     CompletableFuture<Boolean> mark(boolean underWay, String backup) {
         return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
@@ -54,24 +71,27 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
 
     CompletableFuture<Void> distrustAll(long highestSeq) {
         Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return map.serve(patience -> edit(
-                        patience,
-                        cluster -> cluster.setSeqFloor(Recoveries.seqFloorAbove(
-                                Math.max(cluster.getSeqFloor(), highestSeq), directory.civilMillis()))))
+        return map.serve(patience -> edit(patience, cluster -> {
+                    long nowMillis = directory.civilMillis();
+                    cluster.getRepairsBuilder().setRestoredAtMs(nowMillis);
+                    return cluster.setSeqFloor(
+                            Recoveries.seqFloorAbove(Math.max(cluster.getSeqFloor(), highestSeq), nowMillis));
+                }))
                 .thenCompose(raised -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised))
                         .thenCompose(_ -> announcer.announce(raised)));
     }
 
-    CompletableFuture<List<String>> end(String backup, boolean ownBackup, long epoch) {
+    CompletableFuture<List<String>> end(String backup, long backupMark, long epoch) {
         return announcer
                 .outliveCounts()
                 .thenCompose(_ -> patience().retry(map::refresh))
                 .thenCompose(before -> {
                     Loss loss = before.cluster().getRepairs().getLoss();
+                    boolean covered = backupMark != BackupMark.NONE && backupMark == loss.getCoveringMark();
                     return (loss.getSensors() == 0
                                     ? CompletableFuture.completedFuture(List.<String>of())
                                     : directory.reconciler().missing(loss.getSinceEpoch()))
-                            .thenCompose(missing -> end(backup, epoch, loss, missing, loss.getUnnamed() && !ownBackup));
+                            .thenCompose(missing -> end(backup, epoch, loss, missing, loss.getUnnamed() && !covered));
                 });
     }
 
@@ -95,7 +115,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                     if (!whole) {
                         lines.add(
                                 missing.isEmpty()
-                                        ? "This backup is not known to be of this cluster, so sensors may still be missing."
+                                        ? NOT_COVERED
                                         : RecoveryReport.named("These sensors are still missing", missing));
                         lines.add(RecoveryReport.describe(left) + " " + RecoveryReport.WAY_ON);
                     }

@@ -14,6 +14,7 @@ import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Stay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param model empty if it has none
  * @param modelOutdated whether its neighbours had shown a move since its last reading. No backup has that move.
- * @param movedAtMillis when it came to its place or kind from another, or 0
+ * @param stay since when it has been at its place and of its kind, and any small moves since
  */
 public record BackedUp(
         Sensor sensor,
@@ -31,11 +32,24 @@ public record BackedUp(
         ByteString model,
         boolean modelOutdated,
         Liabilities liabilities,
-        long movedAtMillis) {
+        Stay stay) {
     /** One whose neighbours were calm, and that has no liabilities and has never moved. */
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
-        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE, 0);
+        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE, Stay.getDefaultInstance());
+    }
+
+    /** What a backup keeps of a sensor. */
+    public static BackedUp of(Registry.Registered one) {
+        return new BackedUp(
+                one.sensor(),
+                one.reading(),
+                one.misses(),
+                one.answeredOutOfService(),
+                one.model(),
+                one.modelOutdated(),
+                one.liabilities(),
+                one.stay());
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} if its model is damaged. A shard takes a carried model on trust. */
@@ -53,7 +67,7 @@ public record BackedUp(
     BackedUp asOf(Kind kind) {
         return model.isEmpty() || Forecaster.familyOf(model.toByteArray()) == kind.family()
                 ? this
-                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, movedAtMillis);
+                : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, stay);
     }
 
     /** Whether its model holds for the sensor as that is registered now. */
@@ -92,7 +106,7 @@ public record BackedUp(
                 .setModelOutdated(modelOutdated)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());
-        carried.setStay(Stays.since(Math.max(movedAtMillis, Stays.sinceMillis(left))));
+        carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), Stays.sinceMillis(left))));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

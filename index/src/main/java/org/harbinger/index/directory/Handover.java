@@ -270,7 +270,7 @@ final class Handover {
             Carried left = row.hasTombstone() ? LostLedgers.asOf(row.getTombstone(), seqFloor()) : unknownPast();
             registration.setCarried(
                     left.getLedgerLost()
-                            ? LostLedgers.assumed(left, registration.build()).build()
+                            ? afterUnknownLife(LostLedgers.assumed(left, registration.build()), row)
                             : left);
         }
         return registration.setHeedsFloor(frozen != null || !row.hasHome()).build();
@@ -282,6 +282,18 @@ final class Handover {
      */
     private Carried unknownPast() {
         return Carried.newBuilder().setLedgerLost(true).setLastSeq(seqFloor()).build();
+    }
+
+    /** The id may have been anywhere until the last restore or recovery, so no sample from before that counts. */
+    private Carried afterUnknownLife(Carried.Builder carried, Row row) {
+        if (!carried.hasPlace()) {
+            carried.setKind(row.getIntent().getTarget().getKind());
+        }
+        Topology topology = map.topology();
+        long recoveredMillis = topology.epoch() == 0 ? 0 : 1_000 * (topology.epoch() + 1);
+        long untilMillis =
+                Math.max(recoveredMillis, topology.cluster().getRepairs().getRestoredAtMs());
+        return carried.setMovedAtMs(Math.min(untilMillis, clock.wallMillis())).build();
     }
 
     /** Once contacts may have been forgotten, even an id that looks new may have one. */

@@ -84,6 +84,6 @@ final class Registrations {
                 state.getModel(),
                 state.getModelOutdated(),
                 LostLedgers.liabilitiesOf(held),
-                Stays.sinceMillis(state));
+                Stays.stayOf(state));
     }
 }

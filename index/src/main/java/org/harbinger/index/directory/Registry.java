@@ -13,6 +13,7 @@ import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Stay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,7 @@ public interface Registry {
      * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
      * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
-     * @param movedAtMillis when it came to its place or kind from another, or 0
+     * @param stay since when it has been at its place and of its kind, and any small moves since
      */
     record Registered(
             Sensor sensor,
@@ -67,7 +68,7 @@ public interface Registry {
             ByteString model,
             boolean modelOutdated,
             Liabilities liabilities,
-            long movedAtMillis) {}
+            Stay stay) {}
 
     /**
      * How far the charges against an id's budget have got.

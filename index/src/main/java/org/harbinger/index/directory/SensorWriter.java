@@ -23,6 +23,7 @@ import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Precedence;
@@ -228,7 +229,10 @@ final class SensorWriter {
                                 : row.toBuilder().setIntent(plan.intent).build());
             }
         }
-        return shareGateways(writes, topology, patience)
+        boolean adds = writes.stream()
+                .anyMatch(row -> !row.hasHome() && row.getIntent().hasTarget());
+        return (adds ? BackupMark.clear(map, topology, patience) : Futures.done())
+                .thenCompose(_ -> shareGateways(writes, topology, patience))
                 .thenCompose(_ -> carryOut(writes, standing, patience))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))

@@ -35,6 +35,11 @@ public final class Stays {
         return Math.max(carried.getStay().getSinceMs(), carried.getMovedAtMs());
     }
 
+    /** The stay as it is held, with any date of a move that is kept beside it. */
+    public static Stay stayOf(Carried carried) {
+        return carried.getStay().toBuilder().setSinceMs(sinceMillis(carried)).build();
+    }
+
     /** Starts a tombstone, with what tells whether the id's next life is somewhere else. */
     public static Carried.Builder leftBy(Carried carried) {
         Carried.Builder left = Carried.newBuilder().setKind(carried.getKind());

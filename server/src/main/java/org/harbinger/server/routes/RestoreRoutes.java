@@ -3,9 +3,12 @@ package org.harbinger.server.routes;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
@@ -16,11 +19,14 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.shard.wire.Stay;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
 import org.harbinger.wire.Fields;
 import org.harbinger.wire.RestoreBasis;
+import org.harbinger.wire.SensorState;
+import org.jspecify.annotations.Nullable;
 
 /** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
 public final class RestoreRoutes {
@@ -32,6 +38,11 @@ public final class RestoreRoutes {
 
     List<Route> routes() {
         return List.of(
+                Route.of(
+                        "POST /v1/backups",
+                        OPERATOR,
+                        request -> Map.of("backup_mark", Long.toHexString(request.write(admin::beginBackup)))),
+                Route.of("PUT /v1/restores/current/kinds/{kind}", OPERATOR, this::replaceKind),
                 Route.of("PUT /v1/restores/current", OPERATOR, this::begin).taking("backup"),
                 Route.of("DELETE /v1/restores/current", OPERATOR, request -> mark(request, false))
                         .taking("backup"),
@@ -109,11 +120,23 @@ public final class RestoreRoutes {
     }
 
     private Map<String, List<String>> end(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("own_backup", "epoch"));
-        boolean own = fields.flag("own_backup", false);
+        Fields fields = request.fields().allowOnly(List.of("backup_mark", "epoch"));
+        long mark = markOf(fields.text("backup_mark", "0"));
         long epoch = fields.has("epoch") ? fields.wholeNumber("epoch") : 0;
         String backup = backupOf(request);
-        return Map.of("missing", request.write(() -> admin.endRestore(backup, own, epoch)));
+        return Map.of("missing", request.write(() -> admin.endRestore(backup, mark, epoch)));
+    }
+
+    /** Throws a {@link Refusal} unless the text is a backup's mark. */
+    public static long markOf(String text) {
+        Refusal.require(text.matches("\\p{XDigit}{1,16}"), "backup_mark", "must be as the backup has it");
+        return HexFormat.fromHexDigitsToLong(text);
+    }
+
+    private Map<String, Integer> replaceKind(Request request) {
+        Kind kind = Bodies.kind(request.fields(), request.pathValue());
+        request.write(() -> admin.replaceKind(kind));
+        return Map.of("saved", 1);
     }
 
     private static RestoreBasis basis(Topology map) {
@@ -148,7 +171,28 @@ public final class RestoreRoutes {
                 fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY,
                 fields.flag("model_outdated", false),
                 fields.has("liabilities") ? liabilities(fields.object("liabilities")) : Liabilities.NONE,
-                fields.has("moved_at") ? fields.timeMillis("moved_at") : 0);
+                stay(fields));
+    }
+
+    private static Stay stay(Fields fields) {
+        Stay.Builder stay = Stay.newBuilder().setSinceMs(fields.has("moved_at") ? fields.timeMillis("moved_at") : 0);
+        if (fields.has("small_moves")) {
+            Fields moves = fields.object("small_moves");
+            stay.setNudgedAtMs(moves.timeMillis("last_at"))
+                    .getStartBuilder()
+                    .setLat(moves.number("from_lat"))
+                    .setLon(moves.number("from_lon"));
+            Area.requirePlace(stay.getStart().getLat(), stay.getStart().getLon());
+        }
+        return stay.build();
+    }
+
+    /** The inverse of {@link #stay}, but for {@code moved_at}. */
+    static SensorState.@Nullable SmallMoves smallMoves(Stay stay) {
+        return stay.hasStart()
+                ? new SensorState.SmallMoves(
+                        stay.getStart().getLat(), stay.getStart().getLon(), Instant.ofEpochMilli(stay.getNudgedAtMs()))
+                : null;
     }
 
     private static Liabilities liabilities(Fields fields) {

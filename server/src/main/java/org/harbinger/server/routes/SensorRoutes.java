@@ -226,6 +226,9 @@ public final class SensorRoutes {
                 withModel ? found.model().toByteArray() : null,
                 found.modelOutdated(),
                 found.liabilities().equals(Liabilities.NONE) ? null : found.liabilities(),
-                found.movedAtMillis() == 0 ? null : Instant.ofEpochMilli(found.movedAtMillis()));
+                found.stay().getSinceMs() == 0
+                        ? null
+                        : Instant.ofEpochMilli(found.stay().getSinceMs()),
+                RestoreRoutes.smallMoves(found.stay()));
     }
 }

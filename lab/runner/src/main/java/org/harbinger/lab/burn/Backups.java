@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.harbinger.api.Gateway;
@@ -30,7 +31,7 @@ final class Backups {
     /** The client goes on to another server when one is unavailable. */
     private static final int TRIES_OF_A_STEP = 6;
 
-    private record Backup(Topology map, Map<String, ByteString> kindModels, List<Registered> sensors) {
+    private record Backup(Topology map, long mark, Map<String, ByteString> kindModels, List<Registered> sensors) {
         long highestSeq() {
             return sensors.stream()
                     .mapToLong(one -> one.reading() == null ? 0 : one.reading().seq())
@@ -39,10 +40,7 @@ final class Backups {
         }
 
         List<BackedUp> lines() {
-            return sensors.stream()
-                    .map(one -> new BackedUp(
-                            one.sensor(), one.reading(), one.misses(), one.answeredOutOfService(), one.model()))
-                    .toList();
+            return sensors.stream().map(BackedUp::of).toList();
         }
     }
 
@@ -66,18 +64,21 @@ final class Backups {
     CompletableFuture<Boolean> backUp() {
         Map<String, ByteString> kindModels = new TreeMap<>();
         List<Registered> sensors = new ArrayList<>();
+        AtomicLong mark = new AtomicLong();
         return wholeMap()
-                .thenCompose(before -> Futures.inTurn(
+                .thenCompose(before -> step(node -> node.admin().beginBackup())
+                        .thenAccept(mark::set)
+                        .thenCompose(_ -> Futures.inTurn(
                                 before.kinds(),
                                 kind -> step(node -> node.registry().kindModel(kind.name()))
-                                        .thenAccept(model -> kindModels.put(kind.name(), model)))
+                                        .thenAccept(model -> kindModels.put(kind.name(), model))))
                         .thenCompose(_ -> list(null, sensors))
                         .thenCompose(_ -> wholeMap())
                         .thenAccept(after -> {
                             if (after.epoch() != before.epoch() || after.clusterId() != before.clusterId()) {
                                 throw new Refusal(Refusal.Code.CONFLICT, "a recovery came between");
                             }
-                            latest = new Backup(before, kindModels, sensors);
+                            latest = new Backup(before, mark.get(), kindModels, sensors);
                         }))
                 .handle((_, failure) -> {
                     log.accept(failure == null ? "backed up " + sensors.size() + " sensors" : "no backup: " + failure);
@@ -104,8 +105,7 @@ final class Backups {
                         .thenRun(() -> replay.rig().servers().forEach(server -> server.setPublished(true)))
                         .thenCompose(_ -> step(node -> node.admin().restoreSensors(backup.lines())))
                         .thenAccept(SimClient::requireAllSaved)
-                        .thenCompose(_ -> step(node -> node.admin()
-                                .endRestore(present.clusterId() == backup.map().clusterId()))))
+                        .thenCompose(_ -> step(node -> node.admin().endRestore(backup.mark()))))
                 .whenComplete((missing, failure) -> {
                     if (failure == null) {
                         restoring = false;
