@@ -1,7 +1,5 @@
 # A backup does not hold where a sensor was before
 
-**Open.**
-
 **How it showed.** A tester, on real servers, moved 33 docks in several ways and restored a backup into a new cluster. 24 stayed unchecked, and 9 matched on their stored sample from before.
 Those had either been removed when the backup was taken, and were registered elsewhere after the restore, or had moved 8.9 m before it and 8.9 m after it.
 
@@ -11,3 +9,19 @@ Those had either been removed when the backup was taken, and were registered els
 To take no sample from before a sensor's registration would close the second, but would leave every new sensor unchecked until its next sample.
 
 **Test.** `ForgottenMoveTest.shouldAddUpSmallMovesAcrossARestore` and `shouldTakeNoSampleFromBeforeARemovalAfterARestore` are expected to fail.
+
+## Outcome
+
+Closed, and both tests are now ordinary ones.
+
+**Small moves.** A backup has a sensor's whole `Stay`, as `moved_at` and `small_moves`.
+
+**Removed ids.** A line for each removed id was the obvious fix, and was not built. It would make every backup carry every id that was ever removed, and it would still miss an id that was registered, sampled and moved
+*after* the backup. The real cause is that a restored cluster took "I have no row for this id" to mean "this id has no past". It already knew better for budgets: such an id starts with a lost ledger. Now an id with a lost ledger also takes no sample from
+before the last restore or recovery. That is narrower than the rule that was rejected above, since it ends at the restore and not at the registration. A sensor that is registered a day later loses nothing.
+
+The date goes in the column that dates a move until the first reading. A `Stay` would have cost 130 bytes beside a slot's 440, for every later sensor of any cluster that was ever restored. Once a reading has come, older samples are refused because they are older.
+
+**Cost.** A sensor that is registered just after a restore is unchecked until its device has taken a new sample. Its first read waits 260 s in any case. A history that ends before the restore gives it habits, but no reading.
+
+**Tests.** `ForgottenMoveTest`, with a new case for an id that the backup never knew, and `BackupFilesTest.smallMovesAddUpAcrossABackup`.

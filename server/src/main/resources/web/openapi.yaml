@@ -446,6 +446,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/backups:
+    post:
+      tags: [Cluster]
+      summary: Begin a backup
+      description: Call it before listing the sensors. By the mark that it gives, the cluster can later tell whether it has gained a sensor since.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BackupStart"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/restores:
     post:
       tags: [Cluster]
@@ -495,6 +503,19 @@ paths:
         - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/kinds/{kind}:
+    put:
+      tags: [Cluster]
+      summary: Replace a kind that has no sensors, in one step
+      description: The new kind may have another family, and starts with no model. A kind that has sensors is left as it is, with a 409.
+      parameters:
+        - $ref: "#/components/parameters/kind"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/keys:
     post:
@@ -720,7 +741,15 @@ components:
             abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
             offender: {type: boolean, description: "It has broken an arm, and gets no other"}
             debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
-        moved_at: {type: string, format: date-time, description: "Only if it has changed its place or kind: no sample or history up to this time counts. A restore keeps it."}
+        moved_at: {type: string, format: date-time, description: "No sample or history up to this time counts. It is there if the sensor has changed its place or kind, and a restore keeps it. A sensor that is first registered after a restore or a recovery has the time of that, until its first reading."}
+        small_moves:
+          type: object
+          description: Only if its place has changed by under 10 m. Such moves add up, and a restore keeps them.
+          required: [from_lat, from_lon, last_at]
+          properties:
+            from_lat: {type: number}
+            from_lon: {type: number}
+            last_at: {type: string, format: date-time}
         model_outdated: {type: boolean, description: "Only if true: its neighbours have shown a move since its last reading, which its model lacks. Once restored, it is unchecked until it is read."}
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}
@@ -1027,10 +1056,15 @@ components:
         epoch: {type: integer, description: "Rises with each forced recovery"}
         incomplete: {type: boolean, description: "A restore or a recovery is unfinished, or sensors are known to be missing"}
         kinds_with_max_age: {type: array, items: {type: string}, description: "Those whose max_age_s is not the default"}
+    BackupStart:
+      type: object
+      required: [backup_mark]
+      properties:
+        backup_mark: {type: string, description: "Keep it with the backup, and give it at the end of a restore. It is 0 if the cluster could not set one."}
     RestoreEndInput:
       type: object
       properties:
-        own_backup: {type: boolean, description: "The backup is of this cluster, and so makes up for lost sensors that nothing names"}
+        backup_mark: {type: string, description: "As `POST /v1/backups` gave it. Lost sensors that nothing names count as restored only if it shows that none was added after the backup began."}
         epoch: {type: integer, default: 0, description: "That of the basis when the restore began. After a recovery since then, the answer is a 409."}
     RestoreEnd:
       type: object

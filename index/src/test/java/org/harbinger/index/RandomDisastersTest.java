@@ -285,7 +285,20 @@ class RandomDisastersTest {
             traffic.runUntil(first::isDone, random.nextInt(1 << random.nextInt(1, 12)));
             disturb();
         }
-        assertThat(persist("the restore", () -> startRestore(backup))).isEqualTo(List.of());
+        var loss = cluster.await(cluster.admin().currentTopology())
+                .cluster()
+                .getRepairs()
+                .getLoss();
+        Object missing = persist("the restore", () -> startRestore(backup));
+        if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
+            // An id was registered after the backup began, so the cluster must not say that it is whole.
+            assertThat(missing.toString()).contains("Sensors may still be missing");
+            compare();
+            tell("abandon");
+            cluster.await(cluster.admin().markRestore(false));
+        } else {
+            assertThat(missing).isEqualTo(List.of());
+        }
         traffic.run(2_000);
         compare();
         traffic.known.forEach(one -> one.restorable = Optional.empty());

@@ -321,6 +321,9 @@ class ApiTest {
         refusal(400, "POST", "/v1/restores", "{'highest_seq':4503599627370496}");
         ok("POST", "/v1/restores", "{'highest_seq':5}");
         ok("GET", "/v1/restores/basis", "");
+        ok("POST", "/v1/backups", "");
+        ok("PUT", "/v1/restores/current/kinds/replaced", "{'unit':'dB','family':'continuous','min':0,'max':140}");
+        ok("DELETE", "/v1/kinds/replaced", "");
         ok("POST", "/v1/restores/current/end", "{'backup_mark':'0'}");
         ok("POST", "/v1/recoveries", "{'lost_servers':[]}");
         ok("POST", "/v1/splits", "{'count':1}");
