@@ -69,9 +69,9 @@ class RpcTest {
         Endpoint endpoint = cluster.host("b").network().dial((_, _) -> {});
 
         endpoint.send(
-                "a:1", frame.setFrom("old").setCluster(firstMark + 4).build().toByteArray());
+                "a:1", frame.setFrom("old").setCluster(firstMark + 5).build().toByteArray());
         endpoint.send(
-                "a:1", frame.setFrom("new").setCluster(firstMark + 5).build().toByteArray());
+                "a:1", frame.setFrom("new").setCluster(firstMark + 6).build().toByteArray());
         cluster.simulation.runFor(TIMEOUT);
 
         assertThat(heard).containsExactly("new");

@@ -17,7 +17,7 @@ final class Blocks {
 
     private static final short MAGIC = 0x4842;
     /** Raise it when the release before would misread a folder. Every earlier format is still read. */
-    private static final short VERSION = 2;
+    private static final short VERSION = 3;
 
     private static final int CHECKED_HEADER_BYTES = 12;
 
