@@ -1,4 +1,4 @@
-# A sensor is read through a gateway that it has left (open)
+# A sensor is read through a gateway that it has left (a stated limit)
 
 **How it showed.** [An independent check](promise-check.md) of real servers: 2 to 3% of all reads went through a sensor's former gateway, though reads are promised to go through the registered one (P36).
 Its sensors change gateway far more often than a city's do.
@@ -17,6 +17,6 @@ with a budget of 30 that changed gateway every two hours. Reads are those of the
 
 Keeping the split breaks no promise, and abandoning the arm can. Both do lasting harm to each sensor that moves, to spare it one contact that it has the budget for. So neither was kept.
 
-**Test.** `FormerGatewayTest.shouldReadOnlyThroughTheRegisteredGateway` is expected to fail, and passed under both. `shouldNotReadAPausedSensorToCancelItsArm` passes.
+**Test.** The guarantee now states this read, so the expected failure has become `FormerGatewayTest.shouldReadThroughTheFormerGatewayOnlyToCancelItsArm`, which allows exactly one. `shouldNotReadAPausedSensorToCancelItsArm` passes.
 
 **Checked.** Not yet.

@@ -29,7 +29,7 @@ On 902762ad a tester lowered 2,563 armed docks behind one CoAP port that was at 
 The tester also lowered 72 docks, failed the first cancel of 48, and restored them into a new cluster: in 2,750 s budgets of 7 to 28 held, but the four with `reports` at 6 whose cancel had failed had 7 contacts, as did four with `reports` off in a second run.
 With a restart in place of the restore, none of 72 was over its budget in 2,668 s.
 
-**Left (open).** From 30, these are the least budgets that are sure to be kept in the hour after the change:
+**What no server can do.** From 30, these are the least budgets that are sure to be kept in the hour after the change:
 
 | The old arm | Its tries | Least budget |
 |---|--:|--:|
@@ -39,7 +39,8 @@ With a restart in place of the restore, none of 72 was over its budget in 2,668 
 
 Below that no server can help. A device learns nothing without a contact, the one probe may be lost, and the device then makes its five tries under the terms that it holds. Not sending the probe would save one contact, but the sensor could never be read again
 unless it reported. Withholding the acknowledgement until the device confirms would spare it no contact, and a dead device's budget could never be lowered; that was not built.
-`LoweredBudgetOnALossyRadioTest.shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport` is expected to fail. The burn still counts an edited sensor's reports only from its next probe, since it lowers budgets to 1.
+So what was wrong was to show the new budget as if it held. A sensor's state now has `budget_pending` until the old arm has ended, `sensors budget` says so, and the guarantee states these three limits.
+`shouldShowABudgetAsPendingUntilEvenTheSmallestIsKept` replaces the expected failure: budgets of 1 to 5 are pending at once, stop being so, and are kept from then on. The burn still counts an edited sensor's reports only from its next probe, since it lowers budgets to 1.
 
 **Cost.** After its budget is lowered, an armed sensor goes unread for up to an hour, and again after each probe that fails to end the old arm. From 30 to 29 nothing is added.
 A sensor with `reports` and a budget under 29 pays the same once after its arm's origin is lost, as in a restore or an upgrade from a release that kept none. If its gateway cannot arm, no probe ends that, and it pays at each read until its budget is 29 or more.

@@ -731,6 +731,7 @@ components:
         version: {type: integer}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
+        budget_pending: {type: boolean, description: "Only if true: reads_per_hour was lowered, and the sensor has yet to confirm that its arm for the old budget has ended. Until then its own reports may exceed the new one."}
         misses: {type: integer, description: "Unanswered contacts in a row"}
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
         liabilities:

@@ -98,6 +98,7 @@ final class BackupFile {
                     one.version(),
                     null,
                     one.readsLeft(),
+                    one.budgetPending(),
                     one.misses(),
                     false,
                     one.answeredOutOfService(),

@@ -125,6 +125,10 @@ final class SensorsCommand {
     @Command(description = "Sets a sensor's reads an hour, from 1 to 30.", footer = "  harbinger sensors budget d17 6")
     void budget(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "READS") Integer readsPerHour) {
         report(cluster.call("PATCH", pathOf(id), Map.of("reads_per_hour", readsPerHour)));
+        if (cluster.call("GET", pathOf(id), null).path("budget_pending").asBoolean(false)) {
+            System.out.println("The new budget is pending: the sensor may report by the old one until it confirms that"
+                    + " its arm has ended. Until then, 'harbinger sensors show' has budget_pending.");
+        }
     }
 
     @Command(

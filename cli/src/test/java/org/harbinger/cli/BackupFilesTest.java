@@ -204,7 +204,8 @@ class BackupFilesTest {
                 OneServer spare = new OneServer(folder.resolve("spare"))) {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
             Liabilities owed = new Liabilities(30, 1, true, 20_000);
-            SensorState state = new SensorState(sensor, 1, null, 0, 0, false, false, 0, null, false, owed, null, null);
+            SensorState state =
+                    new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, owed, null, null);
             BackupFile.write(
                     file,
                     BackupCommand.catalogOf(server.operator),
@@ -287,6 +288,7 @@ class BackupFilesTest {
                             1,
                             reading,
                             0,
+                            false,
                             0,
                             false,
                             false,

@@ -13,7 +13,6 @@ import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock that north has armed is given to south, still with {@code reports}. It keeps an arm for each gateway. */
 class FormerGatewayTest {
@@ -45,16 +44,14 @@ class FormerGatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the former gateway can have its arm's end confirmed",
-            withExceptions = AssertionError.class)
-    void shouldReadOnlyThroughTheRegisteredGateway() {
+    void shouldReadThroughTheFormerGatewayOnlyToCancelItsArm() {
         cluster.runSeconds(10);
         moveSouth(-0.12);
         int reads = north.reads;
-        driveFor(600);
+        driveFor(3_600);
 
-        assertThat(north.reads).isEqualTo(reads);
+        assertThat(north.reads).isEqualTo(reads + 1);
+        assertThat(north.arm.getEdgesList()).isEmpty();
     }
 
     @Test

@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Armed stock CoAP docks have their budgets lowered from 30, while an app verifies them all the time. Each report takes five
@@ -163,14 +163,24 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A device that hears nothing cannot be kept from trying",
-            withExceptions = AssertionError.class)
-    void shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport() {
-        new Dock(4, 600_000, 1);
+    void shouldShowABudgetAsPendingUntilEvenTheSmallestIsKept() {
+        IntStream.rangeClosed(1, 5)
+                .forEach(budget -> List.of(0, 1).forEach(toLose -> new Dock(budget, 600_000, toLose)));
+        meanwhile = () -> {
+            assertThat(cluster.listAll()).allMatch(Registry.Registered::budgetPending);
+            for (int step = 0; step < 8 * 120; step++) {
+                cluster.search("s0", TestCluster.nearby().withThresholds(1, 0).withWaitMillis(500));
+                cluster.runSeconds(30);
+                cluster.listAll().stream()
+                        .filter(Registry.Registered::budgetPending)
+                        .forEach(one ->
+                                docks.get(one.sensor().id()).contactMillis.clear());
+            }
+        };
 
         lowerBudgets(Duration.ZERO);
 
+        assertThat(cluster.listAll()).noneMatch(Registry.Registered::budgetPending);
         assertBudgetsAreKept();
     }
 

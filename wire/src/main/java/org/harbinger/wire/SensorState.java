@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A sensor as the index holds it.
  *
  * @param readsLeft how many contacts its budget allows right now
+ * @param budgetPending whether it may still hold an arm that was made for a greater budget
  * @param misses how many contacts in a row it has left unanswered
  * @param stuck whether it has kept to one value far longer than its habits allow
  * @param answeredOutOfService whether it has said so itself since its last reading
@@ -26,6 +27,7 @@ public record SensorState(
         long version,
         @Nullable LastReading reading,
         int readsLeft,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean budgetPending,
         int misses,
         boolean stuck,
         boolean answeredOutOfService,

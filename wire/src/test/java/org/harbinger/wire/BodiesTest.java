@@ -58,6 +58,7 @@ class BodiesTest {
                 3,
                 new SensorState.LastReading(5, 88, Instant.EPOCH),
                 2,
+                true,
                 0,
                 false,
                 false,

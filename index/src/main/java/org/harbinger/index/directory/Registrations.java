@@ -77,6 +77,7 @@ final class Registrations {
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),
+                held.getCarried().getReporting().getOrigin().getBudget() > held.getReadsPerHour(),
                 state.getMisses(),
                 detail.getStuck(),
                 state.getAnsweredOut(),

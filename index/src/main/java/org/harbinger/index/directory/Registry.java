@@ -50,6 +50,7 @@ public interface Registry {
      * A sensor as the index holds it.
      *
      * @param readsLeft how many contacts its budget allows right now
+     * @param budgetPending whether it may still hold an arm that was made for a greater budget
      * @param misses how many contacts in a row it has left unanswered
      * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
@@ -61,6 +62,7 @@ public interface Registry {
             long version,
             @Nullable Reading reading,
             int readsLeft,
+            boolean budgetPending,
             int misses,
             boolean stuck,
             boolean answeredOutOfService,

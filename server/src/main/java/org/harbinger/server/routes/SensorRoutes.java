@@ -219,6 +219,7 @@ public final class SensorRoutes {
                         : new SensorState.LastReading(
                                 reading.value(), reading.seq(), Instant.ofEpochMilli(reading.takenAtMillis())),
                 found.readsLeft(),
+                found.budgetPending(),
                 found.misses(),
                 found.stuck(),
                 found.answeredOutOfService(),
