@@ -91,3 +91,34 @@ The timings are of a dry run against a registry in memory, alternately, on two c
 An earlier build took 13.5, 14.0 and 11.3 s against 15.1, 13.4 and 14.9 for sensors, and 5.7, 5.5 and 5.0 s against 5.9,
 5.2 and 4.5 for history. It still made a stream for each row to look for line breaks, and matched each status against a
 pattern. Both went in one step, so their separate gains are not known, and the noise is about a fifth.
+
+## An independent check
+
+About 100 new files, and about 1,800 made from the text that the journal's bug files quote and from variants of headers, went through
+0.2.0 and the new importer. A file that the old one refused and the new one loaded was taken as a suspect. Three of the files also went to a real server.
+
+**Rows were lost with exit code 0.** `Page` kept one member for each job, so a later one replaced an earlier one. `{"total": 900, "count": 1}`,
+the usual form of several web frameworks, loaded as a whole listing. So did `has_more: true` before `truncated: false`. It now keeps every
+member, and the greatest count or any set flag holds. Its list had also lost names that the old patterns had, such as `previous_page_url` and
+`pageNo`, so the names are patterns again.
+
+**Values were misread with exit code 0.** Each of these now asks for its option, as it did or should have in 0.2.0.
+
+| Input | Cause |
+|---|---|
+| The comments `west positive, east negative` and `positive north and west`, both quoted in this journal as once misread | No word such as "longitude" stood beside them |
+| `in degW`, `ºS` | The side was not a word by itself |
+| The headers `lon (-E)` and `lon (-W)` | The minus was dropped, which reversed the meaning |
+| `Pegel in Zentimeter`, `centimètres`, `Values in cfs` | `Prose` had a shorter copy of the spellings in `Units`. It now uses those. |
+
+**Ordinary files were refused.** The title `South London docks` asked for `--positive`, since London starts with "lon". So did "latest"
+and "U.S.". `D.C.`, `a.m.` and `(c) 2026` asked for `--convert`, and `First 24/7` for `--expect-rows`. A history with `is_renting` as `1.0`,
+as pandas writes it, lost every row. All of these load now.
+
+**Left as it is.** A comment with `Ft. Collins` or `Levels in m` above a history with no unit still needs `--convert 1`, and a title with
+`Long Beach, West side` needs `--positive NE`. Telling them from `Stage in Ft.` and `Levels in 0.01 m` would take the old grammar. Such text
+in a cell is never refused. `Prose` cannot simply go, because the inputs that were once misread would load again. `LIKE_ROW` refuses titles
+such as `Docks,2026,12`, as 0.2.0 did, but loses no row and names `--skip-lines`. A total under an unknown name, such as `total_stations`,
+passes in both versions, and the manual now lists that.
+
+The deleted `LookalikeFilesTest` held only expected failures, and `LastCellTest` tested the rule that was given up.

@@ -238,9 +238,10 @@ final class Hemispheres {
                 .replace('º', ' ');
         String said = FILLER.matcher(text).replaceAll(" ").strip();
         int sign = signOf(axis, said);
-        if (sign != 0) {
+        boolean negated = sign != 0 && (remark.startsWith("-") || remark.startsWith("−"));
+        if (sign != 0 && !negated) {
             return sign > 0 ? Named.NORTH_OR_EAST : Named.SOUTH_OR_WEST;
-        } else if (SIDE_WORD.matcher(said).find()) {
+        } else if (negated || SIDE_WORD.matcher(said).find()) {
             throw new BadFile("the name of the column " + name.text() + " may state a hemisphere; " + CURE);
         }
         return Named.NOTHING;

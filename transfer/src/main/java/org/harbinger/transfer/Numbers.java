@@ -90,8 +90,8 @@ final class Numbers {
             return null;
         }
         return switch (text.strip().toLowerCase(Locale.ROOT)) {
-            case "true", "t", "yes", "y", "1", "wahr", "vrai", "verdadero" -> true;
-            case "false", "f", "no", "n", "0", "falsch", "faux", "falso" -> false;
+            case "true", "t", "yes", "y", "1", "1.0", "wahr", "vrai", "verdadero" -> true;
+            case "false", "f", "no", "n", "0", "0.0", "falsch", "faux", "falso" -> false;
             default -> throw Refusal.invalid(name, "must be true or false");
         };
     }

@@ -1,61 +1,69 @@
 package org.harbinger.transfer;
 
-import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the members of one JSON document say about its being a page of a longer listing. */
+/**
+ * What the members of one JSON document say about its being a page of a longer listing. Several may have one job, as
+ * {@code total} and {@code count} do. The greatest count holds then, and any flag or link that is set, in whatever order.
+ */
 final class Page {
+    private static final String THINGS =
+            "(count|features?|records?|results?|items?|elements|rows|hits|entries|matches|objects|docs|data)";
+    private static final String LINK = "(page|records?)?(link|ur[li]|href|cursor|token|offset|key|marker|id)?";
+
     /** Each has the names that OGC API Features, ArcGIS, OData, SensorThings and the common web frameworks give it. */
     private enum Member {
-        TOTAL(
-                "numbermatched totalfeatures odatacount iotcount nhits found numfound totalcount totalresults totalitems"
-                        + " totalrecords totalelements totalrows totalhits totalentries recordstotal"
-                        + " resultstotal totalmatches totalobjects totalnumber totalrecordcount totalresultcount totalitemcount"),
         /** In a document's free-form metadata, it may count anything. */
-        BARE_TOTAL("total count"),
+        BARE_TOTAL("total|count"),
         /** Of records or of bytes. Beside another member, it is the first. */
         SIZE("totalsize"),
-        MORE(
-                "exceededtransferlimit hasmore more moreresults hasnext hasnextpage truncated istruncated partial incomplete"
-                        + " incompleteresults hasmoreresults hasmoreitems hasmorerecords moreavailable morerecords ispartial"),
-        LAST("last islast islastpage done"),
-        NEXT("next nextlink odatanextlink iotnextlink nexturl nexturi nextpage nextpageurl nextpagetoken nexttoken"
-                + " nextcursor nextoffset nextrecordsurl continuationtoken lastevaluatedkey"
-                + " nexthref nextkey nextmarker nextpagelink nextpageuri nextpagecursor"),
-        PREVIOUS(
-                "prev previous prevpage previouspage prevpageurl prevlink previouslink prevurl previousurl prevcursor"),
-        NUMBER("page currentpage pagenumber"),
-        PAGES("pages totalpages numpages nbpages pagecount lastpage numberofpages totalpagecount"),
-        OFFSET("offset skip startindex startat"),
-        LIMIT("limit perpage pagesize");
+        TOTAL("numbermatched|nb?hits|(num)?found|(odata|iot)count|total(num(ber)?(of)?)?" + THINGS + "?(count|value)?|"
+                + THINGS + "total"),
+        MORE("exceededtransferlimit|hasnext(page)?|(is)?(truncated|partial)|incomplete(results)?|(has)?more(pages|"
+                + THINGS + ")?(available)?"),
+        LAST("last|islast(page)?|done"),
+        NEXT("(odata|iot)?next" + LINK + "|continuationtoken|lastevaluatedkey"),
+        PREVIOUS("prev(ious)?" + LINK),
+        NUMBER("(current)?page(number|no)?"),
+        PAGES("(total|num|nb|numberof)?pages|lastpage|(total)?pages?count"),
+        OFFSET("offset|skip|start(index|at)"),
+        LIMIT("limit|perpage|pagesize");
 
-        private final String names;
+        private final Pattern names;
 
         Member(String names) {
-            this.names = names;
+            this.names = Pattern.compile(names);
         }
     }
 
-    private static final Map<String, Member> BY_NAME = new HashMap<>();
     private static final Set<String> NO = Set.of("", "false", "no", "none", "null", "0", "-1");
 
     /** No record is shorter, so a size below this many for each does not count bytes. */
     private static final int LEAST_RECORD_BYTES = 16;
 
-    static {
-        for (Member member : Member.values()) {
-            Set.of(member.names.split(" ")).forEach(name -> BY_NAME.put(name, member));
+    private record Stated(Member member, String name, String text, boolean inMetadata) {
+        boolean isSet() {
+            return !NO.contains(text);
+        }
+
+        /** Negative if it holds no count. OpenAQ writes ">1000". */
+        long count() {
+            try {
+                String digits = text.replace(">", "").replace(",", "");
+                return (long) Double.parseDouble(digits) + (text.startsWith(">") ? 1 : 0);
+            } catch (NumberFormatException _) {
+                return -1;
+            }
         }
     }
 
-    private record Stated(String name, String text) {}
-
-    private final Map<Member, Stated> members = new EnumMap<>(Member.class);
-    private boolean bareTotalInMetadata;
+    private final List<Stated> members = new ArrayList<>();
     private boolean standardFormat;
 
     /** Whether it has a member, even a null one, that only a page would have. */
@@ -65,11 +73,14 @@ final class Page {
 
     /** Takes in a value beside the records. {@code inMetadata} is for one in an object that is not only about paging. */
     void note(String name, String value, boolean inMetadata) {
-        Member member = BY_NAME.get(ColumnName.of(name).plain());
+        String plain = ColumnName.of(name).plain();
+        Member member = Stream.of(Member.values())
+                .filter(candidate -> candidate.names.matcher(plain).matches())
+                .findFirst()
+                .orElse(null);
         paged |= member != null && member != Member.BARE_TOTAL && member != Member.SIZE;
-        if (member != null && !value.isBlank() && !(inMetadata && members.containsKey(member))) {
-            members.put(member, new Stated(name, value.strip().toLowerCase(Locale.ROOT)));
-            bareTotalInMetadata = member == Member.BARE_TOTAL ? inMetadata : bareTotalInMetadata;
+        if (member != null && !value.isBlank()) {
+            members.add(new Stated(member, name, value.strip().toLowerCase(Locale.ROOT), inMetadata));
         }
     }
 
@@ -88,7 +99,7 @@ final class Page {
 
     /** Negative if it states none, as for {@link #number} and {@link #pages}. */
     long total() {
-        long bare = standardFormat && bareTotalInMetadata && !paged ? -1 : count(Member.BARE_TOTAL);
+        long bare = greatest(stated(Member.BARE_TOTAL).filter(total -> paged || !standardFormat || !total.inMetadata));
         long size = paged || count(Member.SIZE) < LEAST_RECORD_BYTES * records ? count(Member.SIZE) : -1;
         return Math.max(count(Member.TOTAL), Math.max(bare, size));
     }
@@ -118,8 +129,13 @@ final class Page {
         if (sign == null && count(Member.TOTAL) != records) {
             sign = backward();
         }
-        Stated stated = sign == null ? null : members.get(sign);
-        return stated == null ? null : stated.name + "=" + stated.text;
+        return sign == null
+                ? null
+                : stated(sign)
+                        .filter(stated -> stated.isSet() != (stated.member == Member.LAST))
+                        .map(stated -> stated.name + "=" + stated.text)
+                        .findFirst()
+                        .orElseThrow();
     }
 
     /** Whether it says that another page follows. */
@@ -133,9 +149,9 @@ final class Page {
         } else if (pages() > Math.max(1, number())) {
             return Member.PAGES;
         }
-        Stated more = members.get(Member.MORE);
         boolean ended = is(Member.LAST, "true")
-                || (more != null && more.name.toLowerCase(Locale.ROOT).startsWith("has"))
+                || stated(Member.MORE)
+                        .anyMatch(more -> more.name.toLowerCase(Locale.ROOT).startsWith("has"))
                 || (number() > 0 && count(Member.NEXT) == number());
         return isSet(Member.NEXT) && !ended ? Member.NEXT : null;
     }
@@ -151,26 +167,23 @@ final class Page {
     }
 
     private boolean isSet(Member member) {
-        Stated stated = members.get(member);
-        return stated != null && !NO.contains(stated.text);
+        return stated(member).anyMatch(Stated::isSet);
     }
 
     private boolean is(Member member, String text) {
-        Stated stated = members.get(member);
-        return stated != null && stated.text.equals(text);
+        return stated(member).anyMatch(stated -> stated.text.equals(text));
     }
 
-    /** Negative if the member is absent or holds no count. OpenAQ writes ">1000". */
+    /** Negative if the member is absent or holds no count. */
     private long count(Member member) {
-        Stated stated = members.get(member);
-        if (stated == null) {
-            return -1;
-        }
-        try {
-            String digits = stated.text.replace(">", "").replace(",", "");
-            return (long) Double.parseDouble(digits) + (stated.text.startsWith(">") ? 1 : 0);
-        } catch (NumberFormatException _) {
-            return -1;
-        }
+        return greatest(stated(member));
+    }
+
+    private static long greatest(Stream<Stated> counts) {
+        return counts.mapToLong(Stated::count).max().orElse(-1);
+    }
+
+    private Stream<Stated> stated(Member member) {
+        return members.stream().filter(stated -> stated.member == member);
     }
 }

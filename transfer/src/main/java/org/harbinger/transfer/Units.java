@@ -95,6 +95,11 @@ public final class Units {
                 .orElse(divided);
     }
 
+    /** A regular expression for the units that have several spellings, or no others like them. */
+    static String spellings() {
+        return String.join("|", SPELLINGS.keySet()) + "|" + String.join("|", OTHERS);
+    }
+
     /** Whether a word in a column's name is surely a unit. */
     static boolean isUnit(String word) {
         String unit = canonical(word);

@@ -28,7 +28,13 @@ class ClosedHistoryTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"is_renting,true,false", "is_installed,1,0", "out_of_service,,yes", "status,open,Closed"})
+    @CsvSource({
+        "is_renting,true,false",
+        "is_installed,1,0",
+        "is_renting,1.0,0.0",
+        "out_of_service,,yes",
+        "status,open,Closed"
+    })
     void aStationThatEndsClosedKeepsOnlyItsHabits(String column, String open, String closed) throws IOException {
         ImportReport report = desk.loadHistory(history(column, open, closed, row -> row == ROWS - 1));
         assertThat(report.refused()).isZero();

@@ -224,6 +224,10 @@ class EveryRowCountsTest {
         id,lon,side1,lat,side2~a,122.5,West,37.5,South       | -37.5 | -122.5
         id,lat,N/S,lon,district~a,52.5,N,13.3,West           | 52.5  | 13.3
         id,lat,lon,size,wind~a,52.5,13.3,S,W                 | 52.5  | 13.3
+        South London docks~id,lat,lon~a,37.5,122.5           | 37.5  | 122.5
+        Latest list of the West Bank~id,lat,lon~a,37.5,122.5 | 37.5  | 122.5
+        Coordinates from the U.S. Census~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
+        First 24/7 docks~id,lat,lon~a,37.5,122.5             | 37.5  | 122.5
         Tested positive in the South West~id,lat,lon~a,37.5,122.5 | 37.5 | 122.5
         id,lat,,lon,~a,37.5,S,122.5,W                        | -37.5 | -122.5
         id,lat,lon,hemisphere,lon_sign~a,37.5,122.5,S,W      | -37.5 | -122.5
@@ -266,6 +270,12 @@ class EveryRowCountsTest {
         Latitude south negative, east positive~id,lat,lon~a,37.5,122.5     | NE | 37.5  | 122.5
         Longitude: west or east~id,lat,lon~a,37.5,122.5                    | NE | 37.5  | 122.5
         South West docks out to 5°W~id,lat,lon~a,37.5,122.5                | NE | 37.5  | 122.5
+        west positive, east negative~id,lat,lon~a,45.5,122.5               | NW | 45.5  | -122.5
+        positive north and west~id,lat,lon~a,45.5,122.5                    | NW | 45.5  | -122.5
+        In degW~id,lat,lon~a,45.5,122.5                                    | NW | 45.5  | -122.5
+        In ºS~id,lat,lon~a,45.5,122.5                                      | SE | -45.5 | 122.5
+        id,lat,lon (-W)~a,45.5,122.5                                       | NE | 45.5  | 122.5
+        id,lat,lon (-E)~a,45.5,122.5                                       | NW | 45.5  | -122.5
         All longitudes are degrees west~id,lat,lon~a,45.5,122.5            | NW | 45.5  | -122.5
         """)
     void aHemisphereInDoubtNeedsTheOption(String file, String positive, double lat, double lon) throws IOException {

@@ -379,6 +379,11 @@ class HistoryMeaningTest {
         river | Units: in
         river | Levels in in.
         river | GAGE HEIGHT (IN)
+        river | Pegel in Zentimeter
+        river | Niveau en centimètres
+        river | Values in cfs
+        air   | Values in AQI
+        air   | CO in mgm3
         """)
     void aUnitThatOnlyARemarkStatesNeedsAFactor(String id, String remark) throws IOException {
         Desk desk = desk();
@@ -426,7 +431,15 @@ class HistoryMeaningTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"Gauges in Bonn, exported 2026-07-02", "It's the city's data", "Dates as dd/mm/yyyy"})
+    @ValueSource(
+            strings = {
+                "Gauges in Bonn, exported 2026-07-02",
+                "It's the city's data",
+                "Dates as dd/mm/yyyy",
+                "Potomac at Washington, D.C.",
+                "Exported from the DB at 9 a.m.",
+                "(c) 2026 the city"
+            })
     void anyOtherCommentStopsNothing(String remark) throws IOException {
         assertLearns(desk(), "# " + remark + "~id,time,value~river,T,2", "river,T,2");
     }

@@ -40,6 +40,15 @@ class PagedFilesTest {
                 "{'total':1,'has_more':true,'data':[%s]}",
                 "{'total':{'value':9},'data':[%s]}",
                 "{'last':false,'data':[%s]}",
+                "{'total':9,'count':1,'data':[%s]}",
+                "{'meta':{'count':1,'total':9},'data':[%s]}",
+                "{'meta':{'pagination':{'total':9,'count':1,'per_page':1}},'data':[%s]}",
+                "{'numberMatched':9,'totalFeatures':'unknown','data':[%s]}",
+                "{'has_more':true,'truncated':false,'data':[%s]}",
+                "{'next':'x','next_offset':0,'data':[%s]}",
+                "{'totalNumberOfRecords':9,'data':[%s]}",
+                "{'previous_page_url':'x','data':[%s]}",
+                "{'pageNo':2,'data':[%s]}",
                 "{'_links':{'next':{'href':'x'}},'data':[%s]}"
             })
     void onePageOfManyLoadsOnlyOnRequest(String file) throws IOException {
