@@ -74,3 +74,24 @@ verified or taken for "out of service", with or without `measures_on_request`, a
 A device that sends any other member is not read until its row is declared, and one that sends a `time` no longer verifies until
 then. The gateway believes the declaration: with a `value_path` and no `in_service_path`, `"status": "defekt"` is ignored. Only one
 member can be declared for the device's health.
+
+## An independent check
+
+Twelve mock devices stood behind the real gateway and a real server. Four things were wrong, and the first three are fixed.
+
+| Reply and declaration | What happened | Now |
+|---|---|---|
+| `{"data": [{"bikes": 7, "is_renting": false}]}`, or `"age": 600` in that place, with `value_path` `/data/0/bikes` | A verified match, since standard members counted only at the top | They count in each object around the value |
+| `{"value": 7, "meta": {"at": ..., "status": "defekt"}}` with only `time_path` `/meta/at` | A verified match: a path into `meta` declared all of it | It needs a `value_path` |
+| A device that sends `error` only when it has one | No declaration fitted. With `in_service_path` it was never read while it worked, and without it the error was ignored. | `in_service_value` `null` also covers a member that is absent or empty |
+| Two rows with one `url` and different paths | `status` says that the list lacks the second, which misleads. The gateway's log has the cause. | The manual says so |
+
+These attempts found nothing.
+
+- An unknown sensor kept its three reads through 15 searches. After the gateway restarted with it on the list, 40 searches in 20 s reached it three times, as its bucket allows. No device was asked more than three times.
+- A review of the refund found no way to a 31st contact. The relay refuses an unknown sensor before it queues anything, and only in the boot that was asked.
+- The guard in `closedAsUnknown` holds, and `ArmBudgetsTest` now covers it: the split stays if the ledger was lost while the charge was open, even once the assumed debt is paid.
+- A password with `@` arrived whole, and is not in the log.
+- `PayloadsTest`, `DeviceClockTest`, `BinaryReplyTest` and `ObserveTest` were compared with those of 0.2.0. They accept nothing more than the manual now states.
+
+CoAP was covered by the existing tests only.

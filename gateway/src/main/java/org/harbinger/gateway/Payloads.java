@@ -23,7 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
  * <p>A reply is a bare number or boolean, or an object with the standard members: {@code value}, {@code time}, {@code
  * age}, {@code in_service}, {@code is_renting} and {@code out_of_service}. A declared path takes the place of the standard
  * members that have its job. Any other member might say that the value is wrong or old, so the reply is then not used,
- * unless a {@code value_path} shows that the operator has looked at it. See journal/declared-replies.md.
+ * unless a {@code value_path} shows that the operator has looked at it. The standard members then count in each object on
+ * the way to the value. See journal/declared-replies.md.
  */
 final class Payloads {
     private static final String VALUE = "value";
@@ -116,7 +117,9 @@ final class Payloads {
                 || (format.timePath() == null && (member.equals(TIME) || member.equals(AGE)))
                 || (format.inServicePath() == null && SERVICE_FLAGS.contains(member))
                 || Stream.of(format.timePath(), format.inServicePath())
-                        .anyMatch(path -> path != null && path.matchesProperty(member));
+                        .anyMatch(path -> path != null
+                                && path.matchesProperty(member)
+                                && path.tail().matches());
     }
 
     /** Null if the reply should say, and does not. */
@@ -127,12 +130,15 @@ final class Payloads {
             if (format.inServiceValue().isEmpty()) {
                 return flagIn(member);
             }
+            if (format.inServiceValue().equalsIgnoreCase("null")) {
+                return isNothing(member);
+            }
             return member.isMissingNode() ? null : holds(member, format.inServiceValue());
         }
         boolean inService = true;
         for (String name : SERVICE_FLAGS) {
-            if (root.has(name)) {
-                Boolean flag = flagIn(root.get(name));
+            for (JsonNode member : standard(name)) {
+                Boolean flag = flagIn(member);
                 if (flag == null) {
                     return null;
                 }
@@ -140,6 +146,24 @@ final class Payloads {
             }
         }
         return inService;
+    }
+
+    /** The members of that name at the top of the reply and in each object around the value, the innermost first. */
+    private List<JsonNode> standard(String name) {
+        JsonPointer around = format.valuePath() == null
+                ? JsonPointer.empty()
+                : format.valuePath().head();
+        return Stream.iterate(around, Objects::nonNull, JsonPointer::head)
+                .map(holder -> root.at(holder).path(name))
+                .filter(member -> !member.isMissingNode())
+                .toList();
+    }
+
+    /** Many devices leave their error member out, or empty, while they work. */
+    private static boolean isNothing(JsonNode member) {
+        return member.isContainer()
+                ? member.isEmpty()
+                : member.isMissingNode() || member.asString("").isEmpty();
     }
 
     /** A spreadsheet saves false as FALSE, so case does not count. */
@@ -162,15 +186,16 @@ final class Payloads {
     /** An age counts back from the request, however slow the reply was, since the device may have answered at once. */
     private Reply dated(double value, OptionalLong cachedMillis, long sentMillis, long receivedMillis) {
         OptionalLong ageMillis = cachedMillis;
-        if (format.timePath() == null && root.has(AGE)) {
-            double seconds = numberIn(root.get(AGE));
+        for (JsonNode age : format.timePath() == null ? standard(AGE) : List.<JsonNode>of()) {
+            double seconds = numberIn(age);
             if (!(seconds >= 0)) {
                 return Reply.stale(value).withProblem("the reply's age is not a number of seconds");
             }
-            ageMillis = OptionalLong.of(cachedMillis.orElse(0) + (long) Math.min(1000 * seconds, UNKNOWN_AGE_MILLIS));
+            ageMillis = OptionalLong.of(ageMillis.orElse(0) + (long) Math.min(1000 * seconds, UNKNOWN_AGE_MILLIS));
         }
-        JsonNode time = format.timePath() != null ? root.at(format.timePath()) : root.path(TIME);
-        OptionalLong takenMillis = unixMillis(time);
+        List<JsonNode> times = format.timePath() != null ? List.of(root.at(format.timePath())) : standard(TIME);
+        OptionalLong takenMillis =
+                times.stream().flatMapToLong(time -> unixMillis(time).stream()).min();
         // In a vendor's own format, a "time" that is no date is not the standard member.
         boolean hasTime =
                 format.timePath() != null || takenMillis.isPresent() || (format.valuePath() == null && root.has(TIME));

@@ -202,6 +202,39 @@ class PayloadsTest {
     }
 
     @Test
+    void aStandardMemberCountsBesideANestedValue() {
+        ReplyFormat nested = ReplyFormat.parse("/data/0/bikes", "", "", "", true);
+        assertThat(read("{'data': [{'bikes': 7, 'is_renting': false}]}", nested))
+                .isEqualTo(Reply.OUT_OF_SERVICE);
+        assertThat(read("{'in_service': false, 'data': [{'bikes': 7, 'is_renting': true}]}", nested))
+                .isEqualTo(Reply.OUT_OF_SERVICE);
+        assertThat(read("{'data': [{'bikes': 7, 'age': 600}]}", nested)).isEqualTo(Reply.aged(7, 600_000));
+        assertThat(read("{'time': 1800000000, 'data': [{'bikes': 7, 'time': 1799999400}]}", nested)
+                        .withProblem(""))
+                .isEqualTo(Reply.aged(7, 600_000));
+        assertThat(read("{'data': [{'bikes': 7}, {'bikes': 1, 'is_renting': false}]}", nested))
+                .isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
+    void aPathIntoAnObjectDoesNotDeclareTheRestOfIt() {
+        String body = "{'value': 7, 'meta': {'at': 1800000000, 'status': 'defekt'}}";
+        assertThat(read(body, ReplyFormat.parse("", "/meta/at", "", "", true)))
+                .isEqualTo(Reply.unusable("the reply needs a value_path, since it has the undeclared members meta"));
+    }
+
+    @Test
+    void aMemberThatOnlyAFaultFillsCanBeDeclared() {
+        ReplyFormat format = ReplyFormat.parse("/value", "", "/error", "null", true);
+        for (String rest : List.of("", ", 'error': null", ", 'error': ''", ", 'error': []")) {
+            assertThat(read("{'value': 7" + rest + "}", format)).as(rest).isEqualTo(Reply.fresh(7));
+        }
+        for (String error : List.of("'fan stalled'", "3", "true", "['fan']", "{'code': 3}")) {
+            assertThat(read("{'value': 7, 'error': " + error + "}", format)).isEqualTo(Reply.OUT_OF_SERVICE);
+        }
+    }
+
+    @Test
     void aDeclarationThatCannotWorkIsRefused() {
         assertThatThrownBy(() -> ReplyFormat.parse("/value", "", "", "", false))
                 .hasMessageContaining("needs a time_path");

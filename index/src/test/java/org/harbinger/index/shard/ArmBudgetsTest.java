@@ -111,6 +111,33 @@ class ArmBudgetsTest {
         assertThat(probeNow("north", CANCEL, 6)).isEqualTo(!paid);
     }
 
+    /** After a lost ledger the sensor may hold an arm from anywhere, whatever this gateway knows of it. */
+    @ParameterizedTest
+    @CsvSource({"false, 30", "true, 15"})
+    void anArmForAnUnknownSensorEndsItsSplitUnlessTheLedgerWasLostMeanwhile(boolean lost, int readsPerHour) {
+        tickMillis += 3_600_000;
+        OpenCharge.Builder charge =
+                OpenCharge.newBuilder().setGateway("north").setArm(ARM).setBudget(30);
+        long seq = apply(Contacts.newBuilder()
+                        .addCharges(Charge.newBuilder().setId("s").setCharge(charge)))
+                .getFirst();
+        if (lost) {
+            LostLedgers.spend(state, 0, state.table.change());
+            apply(Contacts.newBuilder().setSeenChange(state.table.change()));
+        }
+        // By now even the assumed debt is paid.
+        tickMillis += 3_600_000;
+        apply(Contacts.newBuilder()
+                .addCloses(Close.newBuilder()
+                        .setId("s")
+                        .setSeq(seq)
+                        .setEnding(Ending.ENDING_NOT_SENT)
+                        .setUnknownSensor(true)));
+
+        assertThat(state.openCharges()).isEmpty();
+        assertThat(state.readsPerHour(0)).isEqualTo(readsPerHour);
+    }
+
     private void placeBehind(String gateway) {
         place(gateway, 30);
     }
