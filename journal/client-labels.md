@@ -36,3 +36,13 @@ They are now `unchecked`, with their probability. The lab's check of labels no l
 The file declared a parameter named `where.KEY`. A generated client sent that name as it stands, and found nothing. OpenAPI has no patterns in names. Its `deepObject` style and exploded objects would fit,
 but each generator serialises them in its own way, while every generator can send a string. So `where` also takes a JSON object, and the file declares only that.
 The literal `where.KEY` is not refused, since `KEY` is a legal name for an attribute.
+
+## An independent check
+
+On a real server, `where={"zone": null}` and `where={"zone": ""}` returned every sensor, since an empty attribute is dropped. An app that fills
+the object from a blank field would have shown sensors that it did not ask for. Both are now refused, as `where.zone=` is.
+
+These attempts found nothing: a value with `&`, `=` and an accent, a number for a text, a repeated key, a list, text after the object, both forms
+at once, and following `next` from a search with the object. With `reject_below=0`, a sensor that is out of service is unchecked.
+
+The clients' relabelling, searches that follow the map, and the 410 were reviewed by reading only, and no fault was found.

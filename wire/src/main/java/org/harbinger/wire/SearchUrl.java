@@ -104,6 +104,8 @@ public final class SearchUrl {
         if (given.has("where")) {
             Refusal.require(wanted.isEmpty(), "where", "cannot be combined with where.KEY");
             wanted = Fields.parseTexts("where", given.text("where"));
+            // Attributes drop an empty value, and the search would then be wider than was asked.
+            Refusal.require(!wanted.containsValue(""), "where", "must not have a null or empty value");
         }
         wanted.forEach((key, value) ->
                 Refusal.require(Attributes.allows(key, value), "where." + key, "names no possible attribute"));

@@ -57,6 +57,8 @@ class SearchUrlTest {
             kind=k&gte=5&where=null where
             kind=k&gte=5&where=[] where
             kind=k&gte=5&where={"a":[]} where
+            kind=k&gte=5&where={"a":null} where
+            kind=k&gte=5&where={"a":""} where
             kind=k&gte=5&where={"a":"b"}&where.c=d where
             kind=%FF&gte=5 kind
             kind=%4&gte=5 kind
