@@ -45,4 +45,5 @@ the object from a blank field would have shown sensors that it did not ask for. 
 These attempts found nothing: a value with `&`, `=` and an accent, a number for a text, a repeated key, a list, text after the object, both forms
 at once, and following `next` from a search with the object. With `reject_below=0`, a sensor that is out of service is unchecked.
 
-The clients' relabelling, searches that follow the map, and the 410 were reviewed by reading only, and no fault was found.
+With one of three servers killed, four waiting searches stayed complete through a change to their gateway or their kind. With a kind's `max_age_s` of 9,
+the JavaScript client called a kept row predicted after 6 s and unchecked after 10 s. Overtaken answers, the Java client and the 410 were only read.
