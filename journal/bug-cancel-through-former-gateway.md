@@ -19,4 +19,17 @@ Keeping the split breaks no promise, and abandoning the arm can. Both do lasting
 
 **Test.** The guarantee now states this read, so the expected failure has become `FormerGatewayTest.shouldReadThroughTheFormerGatewayOnlyToCancelItsArm`, which allows exactly one. `shouldNotReadAPausedSensorToCancelItsArm` passes.
 
-**Checked.** Not yet.
+## Two narrower breaks, traced
+
+A calm hour of the promise check had shown 10 reads through a former gateway after its cancel was answered, and 5 that it could not tie to a cancel. The same plan on 0.2.0 (three servers, 50 minutes, seed 6302,
+a fifth of the load) gave 2 and 5, among 1,962 reads through a former gateway and 97,826 in all. Each was traced by laying the sensor's acknowledged writes beside the field's contact log.
+
+| Break | What the records show | Cause |
+|---|---|---|
+| A second cancel after the first was answered (2 of 2) | The sensor was moved again within 1.1 s of the first cancel's contact. The second came 260 s later. | The sensor left its shard while the cancel was on the air. The outcome goes to the shard that sent the probe, which no longer owns the sensor, and the new shard closes the charge as unknown. That part is from reading `Settlement`. |
+| A read through a gateway that never armed it (5 of 5, on 3 sensors) | All three sensors were dead. Three cancels had failed, and the gateway in question was the sensor's own at the third. Then the sensor changed gateway again. | An abandoned arm ends like a lost ledger, and a lost ledger is taken to hold an arm from its present gateway. So that gateway owes a cancel too. |
+
+Both err on the safe side of the budget, are paid for, and show no value. The first wrong guess was that a leader forgot a confirmed cancel; no leader changed in that run.
+
+The second has a real cost: a sensor that misses three cancels, changes gateway again and misses three more loses another 5 reads an hour for an arm that never existed. To avoid that, the shard must tell an abandoned arm from a
+lost ledger, which needs another stored state and another rule in the log. Only a sensor that is silent through two changes of gateway gains by it, so it was not built. The guarantee states both cases.
