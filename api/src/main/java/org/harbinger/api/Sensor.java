@@ -6,9 +6,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A sensor as its operator registers it.
  *
+ * @param gateway empty if it has none, and so is never contacted
  * @param name for people; empty if it has none
  * @param capacity the most that a count can reach; 0 if unknown
- * @param readsPerHour its budget: the most contacts in any hour
+ * @param readsPerHour its budget: the most contacts in any hour. With 0, all that is known of it is what is pushed.
  * @param paused whether it is left alone; it stays in answers, by forecast
  * @param outOfService whether it is left alone and matches nothing
  * @param reports whether it can be armed, to report when its value crosses an edge
@@ -33,12 +34,15 @@ public record Sensor(
     public Sensor {
         Names.requireId("id", id);
         Names.requireId("kind", kind);
-        Names.requireId("gateway", gateway);
+        Refusal.require(!gateway.isEmpty() || readsPerHour == 0, "gateway", "is required, unless reads_per_hour is 0");
+        if (!gateway.isEmpty()) {
+            Names.requireId("gateway", gateway);
+        }
         Area.requirePlace(lat, lon);
         Names.requireText("name", name);
         Refusal.require(capacity >= 0, "capacity", "must not be negative");
         Refusal.require(
-                readsPerHour >= 1 && readsPerHour <= MAX_READS_PER_HOUR, "reads_per_hour", "must be from 1 to 30");
+                readsPerHour >= 0 && readsPerHour <= MAX_READS_PER_HOUR, "reads_per_hour", "must be from 0 to 30");
         attributes = attributes == null ? Attributes.NONE : Attributes.of(attributes); // Older backups have none.
     }
 

@@ -89,7 +89,8 @@ public record SensorDraft(
             throw new Refusal(
                     Refusal.Code.CONFLICT, "same_sensor", "id belongs to a sensor over 1 km away or of another kind");
         }
-        Sensor base = registered != null ? registered : Sensor.of(id, kind, gateway, lat, lon);
+        // Only the fields that this draft leaves out are taken from a new sensor, and the gateway is not among them.
+        Sensor base = registered != null ? registered : Sensor.of(id, kind, "any", lat, lon);
         return new Sensor(
                 id,
                 kind,

@@ -60,7 +60,8 @@ public final class Ledger {
         return Math.max(0, 1 + (double) (EARLY_MILLIS - debtMillis) / intervalMillis(readsPerHour));
     }
 
+    /** A sensor with no budget is never charged, but it may still owe for the time when it had one. */
     private static long intervalMillis(int readsPerHour) {
-        return Math.ceilDiv(WINDOW_MILLIS + EARLY_MILLIS, readsPerHour);
+        return Math.ceilDiv(WINDOW_MILLIS + EARLY_MILLIS, Math.max(1, readsPerHour));
     }
 }

@@ -77,7 +77,7 @@ final class MergedRecords {
     private boolean isWhole(long lastSeq) {
         long seq = lastSeq;
         while (listed.containsKey(seq)) {
-            seq -= 1 + listed.get(seq).getSkipped();
+            seq -= 1 + listed.get(seq).getSkipped() + listed.get(seq).getPushed();
         }
         return seq <= lastOldSeq
                 || (witnessed
@@ -92,6 +92,7 @@ final class MergedRecords {
                 .setPurpose(charge.getPurpose())
                 .setApp(charge.getApp())
                 .setSkipped(charge.getSkipped())
+                .setPushed(charge.getPushed())
                 .setChargedAtMs(charge.getChargedAtMs());
     }
 

@@ -51,7 +51,7 @@ final class Registrations {
 
     static Charges charges(Carried state) {
         return new Charges(
-                state.getLastSeq(),
+                state.getLastSeq() - state.getPushed().getNumbers(),
                 state.hasOpenCharge() ? state.getOpenCharge() : null,
                 state.getReporting().getMayHoldArm());
     }

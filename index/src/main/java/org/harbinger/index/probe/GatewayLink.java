@@ -64,7 +64,11 @@ final class GatewayLink {
     private final Clock clock;
     private final GatewayMeter meter;
     private final RushWatch rushes = new RushWatch();
+    /** Null also if it has no address. */
     private @Nullable Gateway gateway;
+    /** Whether it is paused, or only pushes. */
+    private boolean closed;
+
     private long unregisteredSinceMillis;
     private long sentNonce;
     private long sentWallMillis;
@@ -94,12 +98,14 @@ final class GatewayLink {
 
     /** Takes the gateway's entry in the map, or null if the map has none. */
     void configure(@Nullable Gateway entry, long nowMillis) {
-        if (entry != null) {
-            meter.setCapacity(entry.readsPerSecond());
+        closed = entry != null && (entry.paused() || !entry.relays());
+        Gateway relay = entry != null && entry.relays() ? entry : null;
+        if (relay != null) {
+            meter.setCapacity(relay.readsPerSecond());
         } else if (gateway != null) {
             unregisteredSinceMillis = nowMillis;
         }
-        gateway = entry;
+        gateway = relay;
     }
 
     String id() {
@@ -124,7 +130,7 @@ final class GatewayLink {
     }
 
     private @Nullable Reason refusalByStatus(long nowMillis, boolean verifying) {
-        if (gateway != null && gateway.paused()) {
+        if (closed) {
             return Reason.BUDGET;
         }
         if (isSilent(nowMillis, SILENCE_MILLIS)) {
@@ -141,7 +147,7 @@ final class GatewayLink {
     /** Null while that is not yet known. */
     @Nullable
     Condition condition(long nowMillis) {
-        if (gateway != null && gateway.paused()) {
+        if (closed) {
             return Condition.CONDITION_PAUSED;
         }
         if (isSilent(nowMillis, LASTING_SILENCE_MILLIS)) {

@@ -97,9 +97,10 @@ public final class Accounts {
                 charge.getCharge().toBuilder()
                         .setTickMs(nowMillis)
                         .setSkipped(skipped)
+                        .setPushed(state.pushNumbers.taken(slot))
                         .build());
         table.setFlag(slot, SensorTable.CHARGED, true);
-        table.setLastSeq(slot, table.lastSeq(slot) + skipped + 1);
+        state.setChargeSeq(slot, state.highestSeq(slot) + skipped + 1);
         return table.lastSeq(slot);
     }
 
@@ -133,6 +134,7 @@ public final class Accounts {
             }
             Arming.probed(state, slot, close, charge);
         }
+        Pushes.showIfDue(state, slot, charge.getChargedAtMs());
         listener.closed(close, charge);
     }
 }

@@ -99,6 +99,11 @@ public final class Arming {
             return Fate.ORPHANED;
         }
         if (report.getSeq() <= table.seq(slot)) {
+            if (state.uplinks.lastMillis(slot) != 0) {
+                // Its number cannot show whether it is a repeat, since a push may have passed that.
+                ArmBudgets.reportedInVain(state, slot, crossing);
+                Readings.learnPassedReport(state, slot, report, crossing.getHeardAtMs());
+            }
             return Fate.OVERTAKEN;
         }
         ArmBudgets.reported(state, slot, report);

@@ -6,7 +6,7 @@ import org.harbinger.core.table.SensorTable;
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {
     /** Its columns, its model, a full cache of forecasts, and the planner's notes. */
-    private static final long SLOT_BYTES = 440;
+    private static final long SLOT_BYTES = 455;
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;

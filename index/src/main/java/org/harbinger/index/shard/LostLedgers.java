@@ -127,7 +127,7 @@ public final class LostLedgers {
         SensorTable table = state.table;
         state.openCharges.remove(table.id(slot));
         table.setFlag(slot, SensorTable.CHARGED, false);
-        table.setLastSeq(slot, Math.max(table.lastSeq(slot) + LOST_CHARGES, seqFloor));
+        state.setChargeSeq(slot, Math.max(state.highestSeq(slot) + LOST_CHARGES, seqFloor));
         table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         if (keepsReadings && table.seq(slot) != 0) {
             table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);

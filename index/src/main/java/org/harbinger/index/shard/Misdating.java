@@ -56,6 +56,9 @@ public final class Misdating {
     private static boolean restsOnReading(ShardState state, int slot) {
         SensorTable table = state.table;
         long readMillis = state.contents.forecaster().lastReadMillis(slot);
+        if (state.pushNumbers.isWaiting(slot)) {
+            return true;
+        }
         return readMillis != Long.MIN_VALUE
                 && (table.seq(slot) == 0
                         ? state.modelVersions.get(slot) == 0

@@ -17,7 +17,9 @@ record Observation(Source source, double value, TimeInterval when, long dateMill
         /** The sensor answered a probe with what it had stored. */
         STORED,
         /** An armed sensor sent it, because it had changed. */
-        REPORTED
+        REPORTED,
+        /** The sensor sent it by itself, with its own time. */
+        PUSHED
     }
 
     boolean isOutOfService() {

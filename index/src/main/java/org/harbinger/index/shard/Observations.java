@@ -23,12 +23,11 @@ final class Observations {
 
     private Observations() {}
 
-    /** Whether a value is later than the sensor's last reading, its uploaded history and its last move. */
-    static boolean isNews(ShardState state, int slot, Observation seen) {
-        return seen.source() == Source.MEASURED_ON_REQUEST
-                || (seen.dateMillis() > readingMillis(state, slot, seen)
-                        && seen.dateMillis() > historyMillis(state, slot, seen)
-                        && !state.stays.rulesOut(slot, seen.dateMillis()));
+    /** Whether a value's date is later than the sensor's last reading, the end of its model and its last move. */
+    static boolean isLatest(ShardState state, int slot, Observation seen) {
+        return seen.dateMillis() > readingMillis(state, slot, seen)
+                && seen.dateMillis() > historyMillis(state, slot, seen)
+                && !state.stays.rulesOut(slot, seen.dateMillis());
     }
 
     /**
@@ -40,7 +39,7 @@ final class Observations {
         return isInTheFuture(takenMillis, seen) || Misdating.isUndated(state, slot) ? 0 : takenMillis;
     }
 
-    /** When a history that was uploaded since the last reading ends, or {@link Long#MIN_VALUE}. */
+    /** When the model ends, if an uploaded history or a waiting push takes it past the last reading; or {@link Long#MIN_VALUE}. */
     static long historyMillis(ShardState state, int slot, Observation seen) {
         long endMillis = state.contents.forecaster().lastReadMillis(slot);
         boolean counts = endMillis > state.table.takenAtMillis(slot)
@@ -55,13 +54,18 @@ final class Observations {
      */
     static boolean yieldsToOutOfService(ShardState state, int slot, Observation seen) {
         SensorTable table = state.table;
-        if (!table.has(slot, SensorTable.ANSWERED_OUT) || seen.source() == Source.MEASURED_ON_REQUEST) {
+        if (!table.has(slot, SensorTable.ANSWERED_OUT)) {
             return false;
         }
         TimeInterval out = table.outOfServiceTime(slot);
         boolean misdated = !out.isUnknown() && isInTheFuture(out.latestMillis(), seen);
+        if (seen.source() == Source.MEASURED_ON_REQUEST) {
+            // Only a push can have come since the probe was sent.
+            return !misdated && out.earliestMillis() > seen.dateMillis() && state.uplinks.lastMillis(slot) != 0;
+        }
         // The last reading came before the "out of service", and a repeat of it may seem later than it is.
-        boolean repeats = seen.dateMillis() <= readingMillis(state, slot, seen) + SLOWEST_RADIO_MILLIS;
+        boolean repeats = seen.source() != Source.PUSHED
+                && seen.dateMillis() <= readingMillis(state, slot, seen) + SLOWEST_RADIO_MILLIS;
         if (!repeats && (misdated || !seen.when().mayPrecede(out))) {
             return false;
         }
@@ -73,12 +77,14 @@ final class Observations {
         return true;
     }
 
-    /** Whether an "out of service" is surely from before the reading that the sensor has given since. */
+    /** Whether an "out of service" is surely from before a value that the sensor has given since. */
     static boolean isBeforeReading(ShardState state, int slot, Observation outOfService) {
-        return state.table.seq(slot) != 0
-                && !state.table.has(slot, SensorTable.ANSWERED_OUT)
+        long valueMillis = state.pushNumbers.isWaiting(slot)
+                ? historyMillis(state, slot, outOfService)
+                : state.table.seq(slot) != 0 ? readingMillis(state, slot, outOfService) : Long.MIN_VALUE;
+        return !state.table.has(slot, SensorTable.ANSWERED_OUT)
                 && outOfService.when().isDated()
-                && outOfService.when().latestMillis() < readingMillis(state, slot, outOfService);
+                && outOfService.when().latestMillis() < valueMillis;
     }
 
     /** Takes a sensor out of service. If it is out already, the later time stands. */
@@ -89,12 +95,24 @@ final class Observations {
         table.setAnsweredOut(slot, knownIsLater ? known : said);
     }
 
-    /** Makes a value the reading that answers show. {@code sentTickMillis} is 0 unless it may verify. */
+    /**
+     * Makes a value the reading that answers show. A push that was waiting goes on doing so only if it is later.
+     *
+     * @param sentTickMillis 0 unless it may verify
+     */
     static void storeReading(
-            SensorTable table, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
+            ShardState state, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
         // A search that sees the reading must not see the "out of service" that it replaces.
+        storeInService(state.table, slot);
+        state.table.setReading(slot, value, seq, takenMillis, sentTickMillis);
+        if (state.contents.forecaster().lastReadMillis(slot) <= takenMillis) {
+            state.pushNumbers.setWaiting(slot, false);
+        }
+    }
+
+    /** The sensor has given a value that the forecasts have taken. */
+    static void storeInService(SensorTable table, int slot) {
         table.setFlag(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED, false);
-        table.setReading(slot, value, seq, takenMillis, sentTickMillis);
         table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         table.setMisses(slot, 0);
     }

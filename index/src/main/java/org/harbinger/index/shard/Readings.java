@@ -51,11 +51,14 @@ public final class Readings {
         } else if (seen == null || seen.isOutOfService()) {
             planner.onOutcome(slot, Double.NaN, askedMillis);
             miss(table, slot, seen);
-        } else if (Observations.isNews(state, slot, seen)) {
+        } else if (Pushes.hasPassedCharge(state, slot)) {
+            planner.onOutcome(slot, seen.value(), askedMillis);
+            Pushes.take(state, slot, seen, false);
+        } else if (seen.source() == Source.MEASURED_ON_REQUEST || Observations.isLatest(state, slot, seen)) {
             learn(state, slot, seen, charge.getGateway());
             boolean verifies = seen.source() == Source.MEASURED_ON_REQUEST && !table.has(slot, SensorTable.MARKED_OUT);
             Observations.storeReading(
-                    table, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
+                    state, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
         } else {
             planner.onRepeat(slot, askedMillis);
             table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
@@ -67,6 +70,9 @@ public final class Readings {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
         state.contents.planner().onOutcome(slot, value, takenMillis);
+        if (state.pushNumbers.isWaiting(slot) && takenMillis < Observations.historyMillis(state, slot, seen)) {
+            return; // The forecast rests on a push from after the probe was sent.
+        }
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
             state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
@@ -99,8 +105,16 @@ public final class Readings {
         if (madeMillis > Observations.historyMillis(state, slot, seen)) {
             state.contents.forecaster().observe(slot, seen.value(), takenMillis);
         }
-        Observations.storeReading(state.table, slot, seen.value(), report.getSeq(), takenMillis, 0);
+        Observations.storeReading(state, slot, seen.value(), report.getSeq(), takenMillis, 0);
         return true;
+    }
+
+    /** Takes a report whose number a push has passed, if it is surely later than all that is known. */
+    static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
+        Observation seen = ifUsable(state, slot, report, reportIn(report, heardMillis));
+        if (seen != null) {
+            Pushes.take(state, slot, seen, false);
+        }
     }
 
     /** When a report was most likely made. */

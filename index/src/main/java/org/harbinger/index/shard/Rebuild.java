@@ -36,7 +36,7 @@ final class Rebuild {
     }
 
     static boolean canFollow(Command command) {
-        return command.hasContacts() || command.hasCompare() || Registrar.takes(command);
+        return command.hasContacts() || command.hasObserve() || command.hasCompare() || Registrar.takes(command);
     }
 
     void follow(Command command) {
@@ -44,6 +44,8 @@ final class Rebuild {
             missed.add(command);
         } else if (command.hasContacts()) {
             Accounts.apply(built, command.getContacts(), (_, _) -> {});
+        } else if (command.hasObserve()) {
+            Pushes.apply(built, command.getObserve());
         } else if (command.hasCompare()) {
             Comparison.take(built, command.getCompare());
         } else {

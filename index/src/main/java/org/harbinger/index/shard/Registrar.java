@@ -351,6 +351,7 @@ final class Registrar {
         state.contents.forecaster().uploadModel(slot, model);
         if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {
             table.setFlag(slot, SensorTable.OUTDATED, false);
+            state.pushNumbers.setWaiting(slot, false);
         }
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();

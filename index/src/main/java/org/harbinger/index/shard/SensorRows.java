@@ -10,6 +10,8 @@ import org.harbinger.core.arm.Arms;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.core.table.UplinkSchedules;
+import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
@@ -27,6 +29,8 @@ record SensorRows(
         Map<String, ShardState.Unanchored> unanchored,
         Arms arms,
         Stays stays,
+        PushNumbers pushNumbers,
+        UplinkSchedules uplinks,
         IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
@@ -52,7 +56,7 @@ record SensorRows(
         ShardState.Unanchored waiting = unanchored.get(id);
         Carried.Builder carried = Carried.newBuilder()
                 .setDebtMs(waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis))
-                .setLastSeq(table.lastSeq(slot))
+                .setLastSeq(table.lastSeq(slot) + pushNumbers.taken(slot))
                 .setKind(kind)
                 .setModelVersion((int) modelVersions.get(slot))
                 .setMisses(table.misses(slot))
@@ -73,6 +77,15 @@ record SensorRows(
         TimeInterval outOfService = table.outOfServiceTime(slot);
         if (!outOfService.isUnknown()) {
             carried.setOutOfServiceAt(stored(outOfService));
+        }
+        Schedule schedule = uplinks.get(slot);
+        if (schedule.lastMillis() != 0 || pushNumbers.taken(slot) != 0 || pushNumbers.isWaiting(slot)) {
+            carried.getPushedBuilder()
+                    .setNumbers(pushNumbers.taken(slot))
+                    .setWaiting(pushNumbers.isWaiting(slot))
+                    .setLastMs(schedule.lastMillis())
+                    .setPeriodMs(schedule.periodMillis())
+                    .setTrust(schedule.trust());
         }
         if (stays.has(slot)) {
             carried.setStay(stays.get(slot));

@@ -22,11 +22,14 @@ import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.core.table.UplinkSchedules;
+import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.KindSpec;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Pushed;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.ShardInfo;
 import org.harbinger.index.shard.wire.ShardTime;
@@ -60,6 +63,9 @@ public final class ShardState {
     final Partings partings = new Partings();
     final Stays stays = new Stays();
 
+    final PushNumbers pushNumbers;
+    final UplinkSchedules uplinks;
+
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
     /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */
@@ -81,6 +87,8 @@ public final class ShardState {
         Kind kind = KindSpecs.kind(kindSpec);
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
+        pushNumbers = new PushNumbers(header.getRows());
+        uplinks = new UplinkSchedules(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
         armedOdds = new ArmedOdds(kind, arms, forecaster);
         if (header.getArmUnreliability() > 0) {
@@ -90,6 +98,7 @@ public final class ShardState {
         search.evidence().setStretch(armedOdds);
         Planner planner = new Planner(kind, table, forecaster, search, random);
         planner.setExposure(armedOdds::exposureMillis);
+        planner.setUplinks(uplinks);
         ShardInfo info = header.getInfo();
         contents = new Contents(
                 kind,
@@ -190,7 +199,8 @@ public final class ShardState {
         Carried carried = row.getCarried();
         boolean sameKind = carried.getKind().equals(kindSpec.getName());
         modelVersions.set(slot, sameKind ? carried.getModelVersion() : 0);
-        table.setLastSeq(slot, Math.max(carried.getLastSeq(), time.getSeqFloor()));
+        setChargeSeq(slot, Math.max(carried.getLastSeq(), time.getSeqFloor()));
+        installPushed(slot, carried, sameKind);
         if (carried.hasOpenCharge()) {
             openCharges.put(row.getId(), carried.getOpenCharge());
             table.setFlag(slot, SensorTable.CHARGED, true);
@@ -218,6 +228,28 @@ public final class ShardState {
         }
         forgetImpossibleReading(slot);
         return slot;
+    }
+
+    private void installPushed(int slot, Carried carried, boolean sameKind) {
+        Pushed pushed = carried.getPushed();
+        if (carried.getLastSeq() == table.lastSeq(slot)) {
+            table.setLastSeq(slot, carried.getLastSeq() - pushed.getNumbers());
+            pushNumbers.setTaken(slot, pushed.getNumbers());
+        }
+        pushNumbers.setWaiting(
+                slot, sameKind && pushed.getWaiting() && !carried.getModel().isEmpty());
+        uplinks.set(slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust()));
+    }
+
+    /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */
+    long highestSeq(int slot) {
+        return table.lastSeq(slot) + pushNumbers.taken(slot);
+    }
+
+    /** Sets the number of the last charge, which must be no lower than {@link #highestSeq}. */
+    void setChargeSeq(int slot, long seq) {
+        table.setLastSeq(slot, seq);
+        pushNumbers.setTaken(slot, 0);
     }
 
     /** Call whenever a slot's capacity is set. Every rebuild does, so a replica that did not would come to differ. */
@@ -251,6 +283,7 @@ public final class ShardState {
     }
 
     void keepOnlyHabits(int slot) {
+        pushNumbers.setWaiting(slot, false);
         Forecaster forecaster = contents.forecaster();
         forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
     }
@@ -285,6 +318,7 @@ public final class ShardState {
     void retire(int slot, long change) {
         table.remove(slot, change);
         stays.forget(slot);
+        pushNumbers.setWaiting(slot, false);
         contents.forecaster().remove(slot);
     }
 
@@ -325,6 +359,8 @@ public final class ShardState {
                 unanchored,
                 arms,
                 stays,
+                pushNumbers,
+                uplinks,
                 contents.forecaster()::exportModel);
     }
 
@@ -339,6 +375,8 @@ public final class ShardState {
                 new HashMap<>(unanchored),
                 arms.copy(),
                 stays.copy(),
+                pushNumbers.copy(),
+                uplinks.copy(),
                 contents.forecaster().captureModels());
     }
 }

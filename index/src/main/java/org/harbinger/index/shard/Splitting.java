@@ -44,7 +44,7 @@ final class Splitting {
 
     /** Call after each command. A write may name a sensor of the sealed range, so the remainder cannot follow it. */
     void applied(Command command) {
-        if (remainder != null && command.hasContacts()) {
+        if (remainder != null && (command.hasContacts() || command.hasObserve())) {
             remainder.follow(command);
         } else if (!command.hasSeal()) {
             remainder = null;

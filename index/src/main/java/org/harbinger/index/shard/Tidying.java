@@ -52,7 +52,7 @@ final class Tidying {
     }
 
     void applied(Command command, @Nullable ShardState state) {
-        if (!command.hasContacts()) {
+        if (!command.hasContacts() && !command.hasObserve()) {
             changedNanos = shards.clock().monotonicNanos();
         }
         if (rebuild == null || state == null) {

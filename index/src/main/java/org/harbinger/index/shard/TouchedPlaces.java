@@ -1,16 +1,18 @@
 package org.harbinger.index.shard;
 
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Observe;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
- * places of the sensors whose outcomes it brings. A charge shows in no answer.
+ * places of the sensors whose outcomes or pushes it brings. A charge shows in no answer.
  */
 final class TouchedPlaces implements LongPredicate {
     /** A key holds its degrees as floats, which are off by less than this. */
@@ -25,6 +27,14 @@ final class TouchedPlaces implements LongPredicate {
 
     /** Null for a command that may change any answer. One that has keys moves no sensor. */
     static long @Nullable [] keys(SensorTable table, Command command) {
+        if (command.hasObserve()) {
+            Observe observe = command.getObserve();
+            int pushes = observe.getPushesCount();
+            return keys(
+                    table,
+                    pushes + observe.getDueCount(),
+                    i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes));
+        }
         Contacts contacts = command.getContacts();
         if (!command.hasContacts()
                 || contacts.getOpensTerm()
@@ -34,12 +44,19 @@ final class TouchedPlaces implements LongPredicate {
             return null;
         }
         int closes = contacts.getClosesCount();
-        long[] keys = new long[closes + contacts.getCrossingsCount()];
+        return keys(
+                table,
+                closes + contacts.getCrossingsCount(),
+                i -> (i < closes
+                                ? contacts.getCloses(i)
+                                : contacts.getCrossings(i - closes).getReport())
+                        .getId());
+    }
+
+    private static long @Nullable [] keys(SensorTable table, int count, IntFunction<String> ids) {
+        long[] keys = new long[count];
         for (int i = 0; i < keys.length; i++) {
-            int slot = table.slotOf((i < closes
-                            ? contacts.getCloses(i)
-                            : contacts.getCrossings(i - closes).getReport())
-                    .getId());
+            int slot = table.slotOf(ids.apply(i));
             if (slot == SensorTable.NO_SLOT) {
                 return null;
             }

@@ -40,7 +40,7 @@ final class Tracing {
                         .setType(state.isWritable(table.cell(slot)) ? inRange : Trace.Type.TYPE_SEALED)
                         .setVersion(table.version(slot))
                         .setCell(table.cell(slot))
-                        .setLastSeq(table.lastSeq(slot)));
+                        .setLastSeq(state.highestSeq(slot)));
             }
         }
     }

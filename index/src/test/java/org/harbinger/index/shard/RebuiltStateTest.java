@@ -22,9 +22,12 @@ import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +43,15 @@ class RebuiltStateTest {
     private long version;
     private long tickMillis;
     private boolean currentRules;
+    private boolean withPushes;
+    private final Map<String, LastReading> shown = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void shouldDoSoWithPushesWhoseNumbersNeverFall(long seed) {
+        withPushes = true;
+        shouldDoSoUnderTheCurrentRulesToo(seed);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
@@ -56,7 +68,9 @@ class RebuiltStateTest {
         ShardState rebuilt = opened();
 
         for (int step = 0; step < 2_000; step++) {
-            Command command = random.nextInt(5) == 0 ? registryCommand() : contacts();
+            Command command = random.nextInt(5) == 0
+                    ? registryCommand()
+                    : withPushes && random.nextInt(3) == 0 ? pushes() : contacts();
             assertThat(apply(rebuilt, command)).isEqualTo(apply(steady, command));
             if (random.nextInt(10) == 0) {
                 ShardImage tidy = ShardImage.capture(rebuilt, rebuilt.info(), rebuilt.table.change())
@@ -67,6 +81,9 @@ class RebuiltStateTest {
                     .as("after step %s, %s", step, command)
                     .isEqualTo(sensorsOf(steady));
             assertThat(rebuilt.fences).isEqualTo(steady.fences);
+            if (withPushes) {
+                assertThatNumbersRise();
+            }
         }
     }
 
@@ -84,6 +101,32 @@ class RebuiltStateTest {
 
         assertThat(child.header().getInfo().getSensors()).isPositive();
         assertThat(child.header().getInfo()).isEqualTo(child.toState(random, 0).info());
+    }
+
+    /** A number also never stands for two readings. A sensor that departs here comes back without its tombstone. */
+    private void assertThatNumbersRise() {
+        Map<String, StoredSensor> sensors = sensorsOf(steady);
+        shown.keySet().retainAll(sensors.keySet());
+        sensors.forEach((id, row) -> {
+            LastReading now = row.getRegistration().getCarried().getReading();
+            LastReading before = now.getSeq() == 0 ? null : shown.put(id, now);
+            if (before != null && !before.equals(now)) {
+                assertThat(now.getSeq()).isGreaterThan(before.getSeq());
+            }
+        });
+    }
+
+    private Command pushes() {
+        tickMillis += random.nextInt(3_000);
+        long nowMillis = 1_800_000_000_000L + tickMillis;
+        Push.Builder push = Push.newBuilder()
+                .setId("d" + random.nextInt(SENSORS))
+                .setTakenAtMs(random.nextBoolean() ? nowMillis / 60_000 * 60_000 : nowMillis - random.nextInt(20_000));
+        Observe.Builder observe = Observe.newBuilder()
+                .setAtMs(nowMillis)
+                .addPushes(random.nextInt(8) == 0 ? push : push.setValue(random.nextInt(45)))
+                .addAllDue(random.nextInt(4) == 0 ? List.of("d" + random.nextInt(SENSORS)) : List.of());
+        return Command.newBuilder().setObserve(observe).build();
     }
 
     private Command registryCommand() {
@@ -145,7 +188,9 @@ class RebuiltStateTest {
             entry.addCloses(answer(id, table.lastSeq(slot)));
         } else if (random.nextInt(3) == 0) {
             entry.addCrossings(Crossing.newBuilder()
-                    .setReport(answer(id, table.seq(slot) + 1).setEnding(Ending.ENDING_STALE_READING))
+                    .setReport(
+                            answer(id, (withPushes && random.nextBoolean() ? table.lastSeq(slot) : table.seq(slot)) + 1)
+                                    .setEnding(Ending.ENDING_STALE_READING))
                     .setGateway(table.gatewayId(slot))
                     .setCell(table.cell(slot))
                     .setHeardAtMs(nowMillis));
@@ -185,6 +230,9 @@ class RebuiltStateTest {
     }
 
     private static List<?> apply(ShardState state, Command command) {
+        if (command.hasObserve()) {
+            return Pushes.apply(state, command.getObserve());
+        }
         return command.hasContacts()
                 ? Accounts.apply(state, command.getContacts(), (_, _) -> {})
                 : new Registrar(state, 0).apply(command);

@@ -1,0 +1,28 @@
+package org.harbinger.api;
+
+/**
+ * What a sensor has sent by itself: a value, or that it is out of service.
+ *
+ * @param value NaN if it is out of service
+ * @param takenAtMillis the Unix time at which it was measured. A repeat must give the same.
+ */
+public record PushedReading(String id, double value, long takenAtMillis) {
+    public PushedReading {
+        Names.requireId("id", id);
+        Refusal.require(!Double.isInfinite(value), "value", "must be a number");
+    }
+
+    /** Refuses NaN, which is more likely a failed measurement than a statement about service. */
+    public static PushedReading of(String id, double value, long takenAtMillis) {
+        Refusal.require(!Double.isNaN(value), "value", "must be a number");
+        return new PushedReading(id, value, takenAtMillis);
+    }
+
+    public static PushedReading outOfService(String id, long takenAtMillis) {
+        return new PushedReading(id, Double.NaN, takenAtMillis);
+    }
+
+    public boolean isOutOfService() {
+        return Double.isNaN(value);
+    }
+}

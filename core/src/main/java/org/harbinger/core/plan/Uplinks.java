@@ -1,0 +1,42 @@
+package org.harbinger.core.plan;
+
+import org.harbinger.core.table.UplinkSchedules;
+import org.jspecify.annotations.Nullable;
+
+/** What a sensor's next scheduled push leaves of the reasons to read it. Any thread. */
+record Uplinks(@Nullable UplinkSchedules schedules) {
+    static final Uplinks NONE = new Uplinks(null);
+
+    /** A push that has not come this long after it was due is taken for lost. */
+    private static final long GRACE_MILLIS = 5_000;
+
+    /**
+     * Shortens the age that a read is valued at. A read removes the present risk only until the next push, which is what a whole cycle of
+     * reads gains at an age of twice that time, since a cycle's mean risk is half of its last.
+     */
+    long exposureMillis(int slot, long ageMillis, long nowMillis) {
+        long nextMillis = nextMillis(slot, nowMillis - GRACE_MILLIS);
+        return nextMillis == UplinkSchedules.NONE
+                ? ageMillis
+                : Math.min(ageMillis, 2 * (nextMillis + GRACE_MILLIS - nowMillis));
+    }
+
+    /**
+     * Puts off the renewal of evidence that a push is to replace as it expires, until that push is overdue.
+     *
+     * @param dueMillis the age at which it would be renewed otherwise
+     * @param limitMillis the age at which it expires
+     */
+    long renewalMillis(int slot, long evidenceAtMillis, long dueMillis, long limitMillis) {
+        long nextMillis = evidenceAtMillis == Long.MIN_VALUE
+                ? UplinkSchedules.NONE
+                : nextMillis(slot, evidenceAtMillis + dueMillis - GRACE_MILLIS);
+        boolean inTime =
+                nextMillis != UplinkSchedules.NONE && nextMillis - evidenceAtMillis <= limitMillis + GRACE_MILLIS;
+        return inTime ? nextMillis + GRACE_MILLIS - evidenceAtMillis : dueMillis;
+    }
+
+    private long nextMillis(int slot, long fromMillis) {
+        return schedules == null ? UplinkSchedules.NONE : schedules.nextMillis(slot, fromMillis);
+    }
+}

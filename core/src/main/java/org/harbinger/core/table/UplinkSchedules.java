@@ -1,0 +1,114 @@
+package org.harbinger.core.table;
+
+/**
+ * When each sensor's readings are pushed: the time of its last, and its period if it keeps to one. One thread writes. Any may ask when
+ * the next is due, and a stale answer only misjudges a read.
+ *
+ * <p>A push that comes on schedule would have come whatever its value, so it is a fair sample to learn from. One that comes because the
+ * value changed is not. A sensor earns trust with each push that is one period after the last, and more if that repeats the value,
+ * which a device that sends only changes never does. It loses trust with each other gap, a lost push's too, since a device that
+ * looks for a change once a period makes those gaps all the time.
+ *
+ * <p>Replicas learn by this, so it is part of a shard's state and uses only whole numbers.
+ */
+public final class UplinkSchedules {
+    /** What {@link #nextMillis} gives if no push is expected. */
+    public static final long NONE = Long.MAX_VALUE;
+
+    private static final int MOST_TRUST = 7;
+    /** From here a push on schedule is a sample. Random gaps seldom get this far. */
+    private static final int SAMPLING_TRUST = 3;
+
+    private static final int FOR_A_REPEAT = 2;
+    private static final int AGAINST_A_LOSS = 2;
+    private static final int AGAINST_ANOTHER_GAP = 3;
+    /** A sensor that misses more than this many pushes in a row is no longer expected. */
+    private static final int MOST_LOST = 2;
+
+    /** Many devices give their time in whole seconds, and LoRaWAN's add a random delay. */
+    private static final long LEAST_JITTER_MILLIS = 500;
+
+    private static final int PERIODS_A_JITTER = 16;
+    /** Fits four bytes. */
+    private static final long LONGEST_PERIOD_MILLIS = 40 * 86_400_000L;
+
+    /**
+     * One sensor's row.
+     *
+     * @param lastMillis the time that its latest push stated, or 0
+     */
+    public record Schedule(long lastMillis, long periodMillis, int trust) {
+        public static final Schedule NEVER_PUSHED = new Schedule(0, 0, 0);
+    }
+
+    private final NarrowColumn lasts;
+    private final NarrowColumn periods;
+    private final NarrowColumn trusts;
+
+    public UplinkSchedules(int expectedSlots) {
+        this(new NarrowColumn(expectedSlots), new NarrowColumn(expectedSlots), new NarrowColumn(expectedSlots));
+    }
+
+    private UplinkSchedules(NarrowColumn lasts, NarrowColumn periods, NarrowColumn trusts) {
+        this.lasts = lasts;
+        this.periods = periods;
+        this.trusts = trusts;
+    }
+
+    /** Every slot must be set before it is read. */
+    public void set(int slot, Schedule schedule) {
+        lasts.set(slot, schedule.lastMillis);
+        periods.set(slot, schedule.periodMillis);
+        trusts.set(slot, schedule.trust);
+    }
+
+    public Schedule get(int slot) {
+        return new Schedule(lasts.get(slot), periods.get(slot), (int) trusts.get(slot));
+    }
+
+    public long lastMillis(int slot) {
+        return lasts.get(slot);
+    }
+
+    /** Notes a push that is later than the last, and says whether it is a fair sample. */
+    public boolean note(int slot, long atMillis, boolean repeatsValue) {
+        Schedule known = get(slot);
+        long gapMillis = known.lastMillis == 0 ? 0 : Math.min(atMillis - known.lastMillis, LONGEST_PERIOD_MILLIS);
+        long periodMillis = known.periodMillis;
+        long spanned = periodMillis == 0 ? 0 : (gapMillis + periodMillis / 2) / periodMillis;
+        boolean onSchedule = spanned >= 1
+                && spanned <= 1 + MOST_LOST
+                && Math.abs(gapMillis - spanned * periodMillis) <= jitterMillis(periodMillis);
+        int earned = !onSchedule
+                ? -AGAINST_ANOTHER_GAP
+                : (spanned == 1 ? 1 : -AGAINST_A_LOSS) + (repeatsValue ? FOR_A_REPEAT : 0);
+        int trust = Math.clamp(known.trust + earned, 0, MOST_TRUST);
+        if (onSchedule) {
+            periodMillis += (gapMillis / spanned - periodMillis) / 4;
+        } else if (trust == 0) {
+            periodMillis = gapMillis;
+        }
+        set(slot, new Schedule(atMillis, periodMillis, trust));
+        return onSchedule && trust >= SAMPLING_TRUST;
+    }
+
+    /** When the sensor's first push from {@code fromMillis} on is due, or {@link #NONE}. */
+    public long nextMillis(int slot, long fromMillis) {
+        long periodMillis = trusts.get(slot) == 0 ? 0 : periods.get(slot);
+        if (periodMillis == 0) {
+            return NONE;
+        }
+        long lastMillis = lasts.get(slot);
+        long spanned = Math.max(1, Math.ceilDiv(fromMillis - lastMillis, periodMillis));
+        return spanned <= 1 + MOST_LOST ? lastMillis + spanned * periodMillis : NONE;
+    }
+
+    private static long jitterMillis(long periodMillis) {
+        return LEAST_JITTER_MILLIS + periodMillis / PERIODS_A_JITTER;
+    }
+
+    /** A copy that later writes to this do not change. */
+    public UplinkSchedules copy() {
+        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy());
+    }
+}

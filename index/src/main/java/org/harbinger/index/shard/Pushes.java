@@ -1,0 +1,203 @@
+package org.harbinger.index.shard;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.api.Precision;
+import org.harbinger.api.Reading;
+import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.arm.Terms;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.core.table.UplinkSchedules.Schedule;
+import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Push;
+import org.harbinger.index.shard.wire.PushFate;
+
+/**
+ * Applies the readings that sensors send by themselves. They cost no budget, and never verify.
+ *
+ * <p>A push that is newer than all that is known goes into the forecast at once. To be shown it also needs a sequence number, above
+ * every number that has been given out: an open charge has one, and an arm has the next 63. A probe or report could then no longer be
+ * shown under its own. So while one of those is expected the push <em>waits</em>, as the last value of the sensor's model, and is
+ * numbered when the probe has ended, or is replaced by something later. It waits too behind a reading of the same value that still
+ * verifies.
+ *
+ * <p>Waiting is only a courtesy, and no promise rests on it. An answer or report that does find its number passed is taken as a push
+ * would be, if it is the later one.
+ */
+final class Pushes {
+    private static final long VERIFIED_MILLIS = Reading.VERIFIED_NANOS / 1_000_000;
+
+    /** A charge that is open for longer has lost its gateway or its leader, and may stay open for days. */
+    private static final long LONGEST_PROBE_MILLIS = 15_000;
+
+    /** Keeps the leader's entry small. The rest follow a second later. */
+    private static final int MOST_DUE = 2_000;
+
+    private Pushes() {}
+
+    static List<PushFate> apply(ShardState state, Observe command) {
+        List<PushFate> fates = new ArrayList<>(command.getPushesCount());
+        command.getPushesList().forEach(push -> fates.add(apply(state, push, command.getAtMs())));
+        for (String id : command.getDueList()) {
+            int slot = state.table.slotOf(id);
+            if (state.owns(slot) && state.pushNumbers.isWaiting(slot)) {
+                show(state, slot);
+            }
+        }
+        return fates;
+    }
+
+    /** For the leader: the sensors whose newest value has nothing left to wait for. */
+    static List<String> due(ShardState state, long nowMillis) {
+        return state.pushNumbers
+                .waitingSlots()
+                .filter(slot ->
+                        state.owns(slot) && !awaitsContact(state, slot, nowMillis) && !verifies(state, slot, nowMillis))
+                .limit(MOST_DUE)
+                .mapToObj(state.table::id)
+                .toList();
+    }
+
+    private static PushFate apply(ShardState state, Push push, long nowMillis) {
+        SensorTable table = state.table;
+        int slot = table.slotOf(push.getId());
+        if (!state.owns(slot) || state.time.getRecovering()) {
+            return PushFate.PUSH_FATE_NOT_HERE;
+        }
+        if (!push.getGateway().isEmpty() && !push.getGateway().equals(table.gatewayId(slot))) {
+            return PushFate.PUSH_FATE_OTHER_GATEWAY;
+        }
+        double value = push.hasValue() ? Precision.asWritten(push.getValue()) : Double.NaN;
+        if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
+            return PushFate.PUSH_FATE_IMPOSSIBLE;
+        }
+        // The last push may have been ahead of its server's clock, and that ahead of this one's. More is a clock since
+        // set back.
+        if (state.uplinks.lastMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
+            state.uplinks.set(slot, Schedule.NEVER_PUSHED);
+        }
+        if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
+            return contradicts(state, slot, push, value) ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
+        }
+        state.stays.correct(slot, nowMillis);
+        long dateMillis = dateOf(state, slot, push);
+        boolean sampled = state.uplinks.note(
+                slot, push.getTakenAtMs(), value == state.contents.forecaster().lastValue(slot));
+        Observation seen = new Observation(Source.PUSHED, value, TimeInterval.at(dateMillis), dateMillis, nowMillis);
+        return take(state, slot, seen, sampled) ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
+    }
+
+    /** Its arrival bounds the date of a push whose clock is ahead. Two that arrive together still keep their order. */
+    private static long dateOf(ShardState state, int slot, Push push) {
+        long knownMillis = Math.max(
+                state.contents.forecaster().lastReadMillis(slot),
+                state.table.outOfServiceTime(slot).earliestMillis());
+        long arrivedMillis = push.getTakenAtMs() - push.getAheadMs();
+        return knownMillis <= state.uplinks.lastMillis(slot) ? Math.max(arrivedMillis, knownMillis + 1) : arrivedMillis;
+    }
+
+    /** Whether the newest that is known of the sensor has this push's time, and says something else. */
+    private static boolean contradicts(ShardState state, int slot, Push push, double value) {
+        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
+            return push.hasValue() && state.table.outOfServiceTime(slot).earliestMillis() == push.getTakenAtMs();
+        }
+        Forecaster forecaster = state.contents.forecaster();
+        return forecaster.lastReadMillis(slot) == push.getTakenAtMs() && forecaster.lastValue(slot) != value;
+    }
+
+    private static boolean takeOutOfService(ShardState state, int slot, Observation seen) {
+        if (Observations.isBeforeReading(state, slot, seen) || state.stays.rulesOut(slot, seen.dateMillis())) {
+            return false;
+        }
+        Observations.storeOutOfService(state.table, slot, seen);
+        return state.table.outOfServiceTime(slot).earliestMillis() == seen.dateMillis();
+    }
+
+    /**
+     * Takes an observation that has no number of its own, and says whether it was the newest.
+     *
+     * @param sampled whether it would have come whatever its value. The forecasts are trained on no other.
+     */
+    static boolean take(ShardState state, int slot, Observation seen, boolean sampled) {
+        if (seen.isOutOfService()) {
+            return takeOutOfService(state, slot, seen);
+        }
+        if (!Observations.isLatest(state, slot, seen) || Observations.yieldsToOutOfService(state, slot, seen)) {
+            return false;
+        }
+        state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), sampled);
+        if (sampled && state.arms.get(slot) == null) {
+            state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis());
+        } else {
+            state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());
+        }
+        boolean waits = awaitsContact(state, slot, seen.heardMillis())
+                || (verifies(state, slot, seen.heardMillis()) && seen.value() == state.table.value(slot));
+        if (waits) {
+            Observations.storeInService(state.table, slot);
+            state.pushNumbers.setWaiting(slot, true);
+            if (seen.value() != state.table.value(slot)) {
+                state.unvouch(slot);
+            }
+        } else {
+            Observations.storeReading(state, slot, seen.value(), nextSeq(state, slot), seen.dateMillis(), 0);
+        }
+        return true;
+    }
+
+    /** Call it once a charge has closed, and its arm is known. */
+    static void showIfDue(ShardState state, int slot, long askedMillis) {
+        if (state.pushNumbers.isWaiting(slot) && !mayReport(state, slot) && !verifies(state, slot, askedMillis)) {
+            show(state, slot);
+        }
+    }
+
+    /** Whether a push has taken a number above those of the last charge and its arm. */
+    static boolean hasPassedCharge(ShardState state, int slot) {
+        return state.pushNumbers.taken(slot) > 0;
+    }
+
+    private static void show(ShardState state, int slot) {
+        Forecaster forecaster = state.contents.forecaster();
+        state.pushNumbers.setWaiting(slot, false);
+        state.table.setReading(
+                slot, forecaster.lastValue(slot), nextSeq(state, slot), forecaster.lastReadMillis(slot), 0);
+    }
+
+    private static long nextSeq(ShardState state, int slot) {
+        SensorTable table = state.table;
+        long reserved = table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
+        long seq = Math.max(Math.max(state.highestSeq(slot), table.seq(slot)), table.lastSeq(slot) + reserved) + 1;
+        state.pushNumbers.setTaken(slot, seq - table.lastSeq(slot));
+        return seq;
+    }
+
+    /** Whether an answer or a report is expected, whose number is still higher than any that has been shown. */
+    private static boolean awaitsContact(ShardState state, int slot, long nowMillis) {
+        if (!state.table.has(slot, SensorTable.CHARGED | SensorTable.REPORTING) || hasPassedCharge(state, slot)) {
+            return false;
+        }
+        OpenCharge open = state.openCharges.get(state.table.id(slot));
+        return mayReport(state, slot)
+                || (open != null && Math.abs(nowMillis - open.getChargedAtMs()) < LONGEST_PROBE_MILLIS);
+    }
+
+    private static boolean mayReport(ShardState state, int slot) {
+        HeldArm arm = state.arms.get(slot);
+        return arm != null
+                && arm.state() == HeldArm.State.LIVE
+                && !state.table.has(slot, SensorTable.PAUSED)
+                && !hasPassedCharge(state, slot);
+    }
+
+    /** By the wall clock, which is enough to decide on waiting. */
+    private static boolean verifies(ShardState state, int slot, long nowMillis) {
+        return state.table.sentTickMillis(slot) > 0
+                && Math.abs(nowMillis - state.table.takenAtMillis(slot)) < VERIFIED_MILLIS;
+    }
+}
