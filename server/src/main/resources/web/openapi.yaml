@@ -79,6 +79,21 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/readings:
+    post:
+      tags: [Sensors]
+      summary: Push readings that sensors took by themselves
+      description: >-
+        One reading on each line. A refused line does not stop the others. The report counts a reading as `created` if it was its
+        sensor's newest, and as `unchanged` if it was a repeat or came late. Readings may be sent in any order and any number of times.
+        They cost no budget, and never verify. A key must have been made with `push`, and serves only that gateway's sensors.
+      security: [{key: []}, {operator: []}]
+      requestBody:
+        required: true
+        content: {application/jsonl: {schema: {$ref: "#/components/schemas/PushedReading"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensor-lookups:
     post:
       tags: [Sensors]
@@ -587,7 +602,7 @@ paths:
 components:
   securitySchemes:
     operator: {type: http, scheme: bearer, description: The operator's token}
-    key: {type: apiKey, in: header, name: X-Api-Key, description: An app's key}
+    key: {type: apiKey, in: header, name: X-Api-Key, description: "An app's key, or one that pushes readings"}
   parameters:
     id: {name: id, in: path, required: true, schema: {type: string}, description: Any text of up to 128 bytes}
     kind: {name: kind, in: path, required: true, schema: {type: string}}
@@ -682,16 +697,16 @@ components:
     SensorInput:
       type: object
       description: An optional field that is left out keeps its registered value. A sensor's GET can be sent back as it is.
-      required: [kind, gateway, lat, lon]
+      required: [kind, lat, lon]
       properties:
         id: {type: [string, integer], description: "Required in bulk"}
         kind: {type: string}
-        gateway: {type: [string, integer]}
+        gateway: {type: [string, integer], description: "Required unless reads_per_hour is 0. Left out or empty, the sensor has none."}
         lat: {type: number}
         lon: {type: number}
         name: {type: string, description: "Up to 256 bytes"}
         capacity: {type: integer, description: "The most that a count can reach; 0 if unknown. A count over twice this and 10 is no reading."}
-        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
@@ -706,7 +721,7 @@ components:
     SensorChange:
       type: object
       properties:
-        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
@@ -723,7 +738,7 @@ components:
         lon: {type: number}
         name: {type: string}
         capacity: {type: integer}
-        reads_per_hour: {type: integer, minimum: 1, maximum: 30}
+        reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
@@ -807,6 +822,14 @@ components:
         id: {type: string}
         change: {enum: [created, updated, unchanged]}
         version: {type: integer}
+    PushedReading:
+      type: object
+      required: [id, taken_at]
+      properties:
+        id: {type: [string, integer]}
+        value: {type: number, description: "Required unless the sensor is out of service"}
+        out_of_service: {type: boolean}
+        taken_at: {type: string, format: date-time, description: "At most 5 s ahead, and a year back. A repeat must give the same."}
     BulkReport:
       type: object
       required: [created, updated, unchanged, refused]
@@ -858,11 +881,10 @@ components:
         kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}}
     Gateway:
       type: object
-      required: [address, reads_per_s]
       properties:
         id: {type: string, description: "Required in bulk"}
-        address: {type: string, description: "host:port"}
-        reads_per_s: {type: number, description: "What it can relay"}
+        address: {type: string, description: "host:port. Left out or empty for a source that only pushes readings."}
+        reads_per_s: {type: number, description: "What it can relay. Required with an address."}
         paused: {type: boolean}
         silent: {type: boolean, description: "Only in the list: it has sensors, and does not answer"}
     GatewayChange:
@@ -877,9 +899,9 @@ components:
         gateways: {type: array, items: {$ref: "#/components/schemas/Gateway"}}
     KeyInput:
       type: object
-      required: [queries_per_s]
       properties:
-        queries_per_s: {type: number, description: "On each server"}
+        queries_per_s: {type: number, description: "On each server. Required, unless the key pushes."}
+        push: {type: string, description: "The gateway for whose sensors it may push readings. On an existing key, a change needs new_secret."}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
         proposed_secret: {type: string, minLength: 32, maxLength: 256, description: "A random secret, in case one is made. A repeat with the same one shows it again."}
         secret_hash: {type: string, description: "Keep the secret that has this hash, as a restore does"}
@@ -889,6 +911,7 @@ components:
       properties:
         name: {type: string}
         queries_per_s: {type: number}
+        push: {type: string}
         secret_hash: {type: string}
         secret: {type: string, description: "Shown once, when it is made"}
     Keys:
@@ -1078,6 +1101,7 @@ components:
       properties:
         name: {type: string}
         queries_per_s: {type: number}
+        push: {type: string}
         secret_hash: {type: string}
     RestoreInput:
       type: object

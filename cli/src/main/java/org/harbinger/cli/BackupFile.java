@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
@@ -74,8 +75,13 @@ final class BackupFile {
             List<Gateway> gateways,
             List<Key> keys) {}
 
-    /** An app's key, without its secret. */
-    record Key(String name, double queriesPerSecond, String secretHash) {}
+    /** A key, without its secret. {@code push} is the gateway that it pushes for. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Key(
+            String name,
+            double queriesPerSecond,
+            String secretHash,
+            @Nullable String push) {}
 
     /** Some sensors, as JSON Lines. */
     record Lines(byte[] json, int count) {

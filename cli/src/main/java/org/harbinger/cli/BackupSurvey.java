@@ -86,7 +86,9 @@ final class BackupSurvey {
         long seq = state.reading() == null ? 0 : state.reading().seq();
         Refusal.require(seq < Recoveries.MAX_SEQ, "seq", "must be under 2^52");
         highestSeq = Math.max(highestSeq, seq);
-        gateways.add(sensor.gateway());
+        if (!sensor.gateway().isEmpty()) {
+            gateways.add(sensor.gateway());
+        }
         kinds.add(sensor.kind());
         arrivals.add(sensor.kind(), sensor.lat(), sensor.lon());
     }

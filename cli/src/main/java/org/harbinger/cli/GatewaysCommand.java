@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import java.util.Map;
 import org.harbinger.wire.Url;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,15 +21,27 @@ final class GatewaysCommand implements Runnable {
     }
 
     @Command(
-            description = "Adds or changes a gateway. A paused one stays paused.",
-            footer = "  harbinger gateways put north --address 10.0.0.7:7500 --reads-per-s 50")
+            description =
+                    "Adds or changes a gateway. A paused one stays paused. One with no address only pushes readings.",
+            footer = {
+                "  harbinger gateways put north --address 10.0.0.7:7500 --reads-per-s 50",
+                "  harbinger gateways put lorawan"
+            })
     void put(
             @Parameters(paramLabel = "ID") String id,
-            @Option(names = "--address", required = true, paramLabel = "HOST:PORT") String address,
-            @Option(names = "--reads-per-s", required = true, paramLabel = "N", description = "What it can relay.")
+            @Option(names = "--address", paramLabel = "HOST:PORT") @Nullable String address,
+            @Option(names = "--reads-per-s", paramLabel = "N", description = "What it can relay.") @Nullable
                     Double readsPerSecond) {
-        cluster.call("PUT", pathOf(id), Map.of("address", address, "reads_per_s", readsPerSecond));
-        System.out.println("Saved " + id + ".");
+        if ((address == null || address.isEmpty()) && readsPerSecond == null) {
+            cluster.call("PUT", pathOf(id), address == null ? Map.of() : Map.of("address", address));
+            System.out.println("Saved " + id + ". It has no address, so its sensors are never contacted.");
+        } else if (address != null && readsPerSecond != null) {
+            cluster.call("PUT", pathOf(id), Map.of("address", address, "reads_per_s", readsPerSecond));
+            System.out.println("Saved " + id + ".");
+        } else {
+            throw new IllegalArgumentException(
+                    "give both --address and --reads-per-s, or neither for a source that only pushes");
+        }
     }
 
     @Command(description = "Stops all reads through a gateway.", footer = "  harbinger gateways pause north")

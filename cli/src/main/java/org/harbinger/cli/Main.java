@@ -47,6 +47,7 @@ public final class Main {
             SearchCommand.class,
             StatusCommand.class,
             QualityCommand.class,
+            PushCommand.class,
             ImportCommand.class,
             ExportCommand.class,
             SensorsCommand.class,

@@ -53,7 +53,15 @@ final class SensorsCommand {
     void put(
             @Parameters(paramLabel = "ID") String id,
             @Option(names = "--kind", required = true, paramLabel = "KIND") String kind,
-            @Option(names = "--gateway", required = true, paramLabel = "ID") String gateway,
+            @Option(names = "--gateway", paramLabel = "ID", description = "Required, unless --reads-per-hour is 0.")
+                    @Nullable
+                    String gateway,
+            @Option(
+                            names = "--reads-per-hour",
+                            paramLabel = "N",
+                            description = "Its budget. With 0 it is never contacted.")
+                    @Nullable
+                    Integer readsPerHour,
             @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
             @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
             @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
@@ -75,7 +83,20 @@ final class SensorsCommand {
                     @Nullable
                     Map<String, String> attributes) {
         SensorDraft sensor = new SensorDraft(
-                        id, kind, gateway, lat, lon, name, capacity, null, null, null, reports, null, attributes, null)
+                        id,
+                        kind,
+                        gateway == null ? "" : gateway,
+                        lat,
+                        lon,
+                        name,
+                        capacity,
+                        readsPerHour,
+                        null,
+                        null,
+                        reports,
+                        null,
+                        attributes,
+                        null)
                 .checked();
         report(cluster.call("PUT", pathOf(id), sensor));
     }

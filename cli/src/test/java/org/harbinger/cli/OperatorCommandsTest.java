@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +66,7 @@ class OperatorCommandsTest {
 
             importsAndExports();
             verifiesARealDevice();
+            pushesReadings();
 
             run(0, "replace-token --out new.token");
             assertThat(run(1, "keys")).contains("not the operator's token");
@@ -86,6 +88,39 @@ class OperatorCommandsTest {
         assertThat(Files.readString(folder.resolve("log")))
                 .contains("Key 'app'")
                 .doesNotContain("hbo_", "hbk_");
+    }
+
+    /** The key, the gateway and the sensors are also in a backup, and in an export. */
+    private void pushesReadings() throws Exception {
+        run(0, "gateways put feed");
+        Files.writeString(
+                folder.resolve("bays.csv"), "id,lat,lon,gateway,reads_per_hour\np1,10,10,feed,0\np2,10,10.01,,0\n");
+        run(0, "import bays.csv --kind parking-bay");
+        String key = run(0, "keys put bridge --push feed").strip();
+        String at = ", \"taken_at\": \"" + Instant.now().minusSeconds(9) + "\"}";
+        Files.writeString(
+                folder.resolve("in.jsonl"),
+                "{\"id\": \"p1\", \"value\": 0" + at + "\r\n\n{\"id\": \"p2\", \"value\": 1" + at);
+        String token = environment.remove("HARBINGER_TOKEN");
+        environment.put("HARBINGER_API_KEY", key);
+
+        assertThat(run(3, "push in.jsonl")).contains("line 3 (p2): id is not a sensor of gateway feed", "1 new");
+        assertThat(run(0, "push --id p1 --value 1")).contains("1 new");
+
+        environment.remove("HARBINGER_API_KEY");
+        environment.put("HARBINGER_TOKEN", token);
+        assertThat(run(0, "push in.jsonl")).contains("1 new, 1 repeated or late");
+        assertThat(run(0, "search --kind parking-bay --gte 1")).contains("p1", "p2");
+        run(0, "backup pushed.gz");
+        try (OneServer other = new OneServer(folder.resolve("other"))) {
+            String url = environment.put("HARBINGER_URL", other.url);
+            environment.put("HARBINGER_TOKEN", other.token);
+            run(0, "restore pushed.gz");
+            assertThat(run(0, "keys")).containsPattern("bridge +0\\.0 +feed");
+            assertThat(other.operator.sensor("p2").join().reading().value()).isEqualTo(1);
+            environment.put("HARBINGER_URL", url);
+            environment.put("HARBINGER_TOKEN", token);
+        }
     }
 
     private void importsAndExports() throws Exception {

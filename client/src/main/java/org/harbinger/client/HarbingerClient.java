@@ -115,6 +115,20 @@ public final class HarbingerClient implements AutoCloseable {
         return new Operator(this::nextLane, writeOrder, token);
     }
 
+    /** Pushes readings with this client's API key, which must have been made with {@code --push}. */
+    public Pusher pusher() {
+        String key = searchHeaders.get("x-api-key");
+        return new Pusher(this::nextLane, key == null ? Map.of() : Map.of("x-api-key", key));
+    }
+
+    /** Pushes readings of any sensor, with the operator's token. */
+    public Pusher pusher(String token) {
+        if (!token.matches("[!-~]*")) {
+            throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
+        }
+        return new Pusher(this::nextLane, Map.of("authorization", "Bearer " + token));
+    }
+
     private ClientLane nextLane() {
         return lanes.get(Math.floorMod(turn.getAndIncrement(), lanes.size()));
     }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.OperatorTokens;
 import org.harbinger.index.map.Topology;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,17 @@ class RecoveryTokenTest {
 
         assertThat(cluster.refusal(recover(offered)).parameter()).isEqualTo(OperatorTokens.NEW_TOKEN);
         assertThat(map().epoch()).isZero();
+    }
+
+    @Test
+    void shouldRevokeTheKeysThatPushAndNoOthers() {
+        cluster.await(cluster.admin().putKey(new ApiKey("app", "a", 5)));
+        cluster.await(cluster.admin().putKey(new ApiKey("bridge", "b", 0, "north")));
+        loseTwo();
+
+        cluster.await(recover("new"));
+
+        assertThat(map().keys()).extracting(ApiKey::name).containsExactly("app");
     }
 
     @Test

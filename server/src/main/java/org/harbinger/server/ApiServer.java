@@ -22,6 +22,7 @@ import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
 import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.QualityRoute;
+import org.harbinger.server.routes.ReadingsRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
@@ -74,6 +75,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
+        routes.add(ReadingsRoute.of(node, gatekeeper::pushGateway));
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);
         front = new HttpFront(host, node::queueOf, routes, gatekeeper, metrics);

@@ -58,11 +58,44 @@ final class Gatekeeper implements HttpFront.Guard {
             checkOperator(access, map.operatorTokenHash(), authorization);
             return ApiKey.OPERATOR;
         }
+        if (access == Route.Access.PUSHER) {
+            return pushKey(map, secret).name();
+        }
         if (secret == null && !origins.admit(headers, map.servers())) {
             throw unauthorized(
                     API_KEY, "pages of this site need a key, unless the operator names the site in --allow-origin");
         }
         return checkApp(map, secret);
+    }
+
+    /** Judges a push again, and gives the gateway that it is limited to. That is empty for the operator. */
+    String pushGateway(HttpHeaders headers) {
+        check(Route.Access.PUSHER, headers);
+        return headers.contains(HttpHeaderNames.AUTHORIZATION)
+                ? ""
+                : pushKey(node.topology(), headers.get(API_KEY)).pushGateway();
+    }
+
+    /** Pushes spend no quota, since a reading that is turned away may be lost. */
+    private ApiKey pushKey(Topology map, @Nullable String secret) {
+        if (secret == null) {
+            throw unauthorized(
+                    API_KEY, "this needs a key that was made with --push, as " + API_KEY + ", or the operator's token");
+        }
+        ApiKey key = knownKey(map, secret);
+        if (!key.mayPush()) {
+            throw unauthorized(
+                    API_KEY, "an app's key cannot push readings; that takes a key that was made with --push");
+        }
+        return key;
+    }
+
+    private ApiKey knownKey(Topology map, String secret) {
+        ApiKey key = map.keyWithHash(Secrets.hash(secret));
+        if (key == null) {
+            throw refusedByMap(API_KEY, "that key is unknown, or has been revoked");
+        }
+        return key;
     }
 
     /** Refuses an {@code Authorization} header unless it holds the token with that hash, or another that {@code access} allows. */
@@ -94,9 +127,9 @@ final class Gatekeeper implements HttpFront.Guard {
             take(anonymous, perSecond, "requests without a key have used their shared quota (anonymous_queries_per_s)");
             return ApiKey.ANONYMOUS;
         }
-        ApiKey key = map.keyWithHash(Secrets.hash(secret));
-        if (key == null) {
-            throw refusedByMap(API_KEY, "that key is unknown, or has been revoked");
+        ApiKey key = knownKey(map, secret);
+        if (key.queriesPerSecond() == 0) {
+            throw unauthorized(API_KEY, "that key can only push readings");
         }
         Quota quota = quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
         take(quota, key.queriesPerSecond(), "this key has used its quota");

@@ -128,6 +128,46 @@ class ApiTest {
     }
 
     @Test
+    void readingsArePushedWithTheTokenOrAKeyForTheirGateway() throws Exception {
+        String place = "'kind':'river-gauge','lat':10,'lon':10";
+        ok("PUT", "/v1/gateways/feed", "{}");
+        assertThat(refusal(400, "PUT", "/v1/gateways/g", "{'paused':false}")).isEqualTo("address");
+        assertThat(refusal(400, "PUT", "/v1/sensors/lone", "{" + place + "}")).isEqualTo("gateway");
+        ok("PUT", "/v1/sensors/lone", "{" + place + ",'reads_per_hour':0}");
+        ok("PUT", "/v1/sensors/fed", "{" + place + ",'gateway':'feed'}");
+        assertThat(refusal(400, "PUT", "/v1/keys/bridge", "{'push':'nowhere'}")).isEqualTo("push");
+        Map<String, String> bridge = keyIn(ok("PUT", "/v1/keys/bridge", "{'push':'feed'}"));
+        Map<String, String> app = keyIn(ok("PUT", "/v1/keys/reader", "{'queries_per_s':5}"));
+        assertThat(refusal(400, "PUT", "/v1/keys/reader", "{'push':'feed'}")).isEqualTo("push");
+        String at = "'taken_at':'" + Instant.now().minusSeconds(5) + "'";
+        String lines = "{'id':'fed','value':1.25," + at + "}\n{'id':'lone','out_of_service':true," + at + "}";
+
+        call(401, "POST", "/v1/readings", lines, app);
+        call(401, "GET", SEARCH, "", bridge);
+        JsonNode byKey = call(200, "POST", "/v1/readings", lines + "\n{'id':'fed','value':2}", bridge);
+        JsonNode byToken = ok("POST", "/v1/readings", lines);
+
+        assertThat(byKey.findValuesAsString("parameter")).containsExactly("id", "taken_at");
+        assertThat(List.of(byKey.get("created"), byToken.get("created"), byToken.get("unchanged")))
+                .allMatch(count -> count.asInt() == 1);
+        assertThat(ok("GET", "/v1/sensors/fed", "").at("/reading/value").asDouble())
+                .isEqualTo(1.25);
+        JsonNode lone = ok("GET", "/v1/sensors/lone", "");
+        assertThat(lone.path("answered_out_of_service").asBoolean()).isTrue();
+        assertThat(lone.path("reads_left").asInt()).isZero();
+
+        ok("DELETE", "/v1/keys/bridge", "");
+        call(401, "POST", "/v1/readings", lines, bridge);
+        for (String thing : List.of("keys/reader", "sensors/fed", "sensors/lone", "gateways/feed")) {
+            ok("DELETE", "/v1/" + thing, "");
+        }
+    }
+
+    private static Map<String, String> keyIn(JsonNode made) {
+        return Map.of("X-Api-Key", made.path("secret").asString());
+    }
+
+    @Test
     void aSensorFromRegistrationToRemoval() throws Exception {
         String path = "/v1/sensors/" + Url.encode("a/b é");
         assertThat(ok("PUT", path, "{" + DOCK + "}").path("change").asString()).isEqualTo("created");

@@ -41,15 +41,18 @@ final class Drafts {
                 Math.abs(lat) <= 90 || Math.abs(lat) > 180 || Math.abs(lon) > 90,
                 "lat",
                 "must be from -90 to 90; lat and lon look swapped");
+        Integer readsPerHour = Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR));
+        // A sensor that is never contacted needs no gateway.
+        String noGateway = readsPerHour != null && readsPerHour == 0 ? "" : null;
         return new SensorDraft(
                         row.text(Column.ID),
                         textOr(row, Column.KIND, options.kind()),
-                        textOr(row, Column.GATEWAY, options.gateway()),
+                        textOr(row, Column.GATEWAY, options.gateway() != null ? options.gateway() : noGateway),
                         lat,
                         lon,
                         row.cells().get(Column.NAME),
                         Numbers.count(Column.CAPACITY, row.text(Column.CAPACITY)),
-                        Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR)),
+                        readsPerHour,
                         Numbers.flag(Column.PAUSED.key(), row.text(Column.PAUSED)),
                         Numbers.flag(Column.OUT_OF_SERVICE.key(), row.text(Column.OUT_OF_SERVICE)),
                         Numbers.flag(Column.REPORTS.key(), row.text(Column.REPORTS)),

@@ -25,7 +25,7 @@ public final class Bodies {
         return new SensorDraft(
                         fields.id("id", pathId),
                         fields.text("kind"),
-                        fields.id("gateway"),
+                        fields.has("gateway") ? fields.id("gateway") : "",
                         fields.number("lat"),
                         fields.number("lon"),
                         fields.has("name") ? fields.text("name") : null,
@@ -47,10 +47,11 @@ public final class Bodies {
 
     public static Gateway gateway(Fields fields, @Nullable String pathId) {
         fields.allowOnly(List.of("id", "address", "reads_per_s", "paused", "silent"));
+        String address = fields.text("address", "");
         return new Gateway(
                 fields.id("id", pathId),
-                fields.text("address"),
-                fields.number("reads_per_s"),
+                address,
+                address.isEmpty() ? fields.number("reads_per_s", 0) : fields.number("reads_per_s"),
                 fields.flag("paused", false));
     }
 

@@ -290,7 +290,7 @@ final class ForcedRecovery {
                         return List.of();
                     }
                     arrival.requireToken(seen.operatorTokenHash());
-                    return List.of(OperatorTokens.replace(epoch, seen, newTokenHash));
+                    return OperatorTokens.replace(epoch, seen, newTokenHash);
                 })
                 .thenCompose(announcer::announce);
     }

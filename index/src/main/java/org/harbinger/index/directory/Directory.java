@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -53,6 +54,7 @@ public final class Directory implements Registry {
     private final Resolver resolver;
     private final SensorWriter sensors;
     private final ModelWriter models;
+    private final PushWriter pushes;
     private final Reconciler reconciler;
     private final MapWriter mapWriter;
 
@@ -68,6 +70,7 @@ public final class Directory implements Registry {
         this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
+        this.pushes = new PushWriter(partitions, shards, handover, map, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, map);
         new IntentSweeper(host, replicas, map, handover).start();
     }
@@ -104,6 +107,12 @@ public final class Directory implements Registry {
     @Override
     public CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> rows) {
         return withSensors(rows, sensors::check, BulkRows::result);
+    }
+
+    @Override
+    public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
+        return map.serve(patience -> patience.retry(() -> CompletableFuture.completedFuture(sureMillis()))
+                .thenCompose(nowMillis -> pushes.push(readings, gateway, nowMillis, patience)));
     }
 
     @Override
@@ -369,7 +378,7 @@ public final class Directory implements Registry {
         return rows.stream()
                         .allMatch(row -> cached.kind(row.kind()) != null
                                 && !cached.cluster().containsClosedKinds(row.kind())
-                                && cached.gateway(row.gateway()) != null
+                                && (row.gateway().isEmpty() || cached.gateway(row.gateway()) != null)
                                 && !cached.cluster().containsClosedGateways(row.gateway()))
                 ? CompletableFuture.completedFuture(cached)
                 : patience.retry(map::refresh);
@@ -377,7 +386,7 @@ public final class Directory implements Registry {
 
     private static void check(SensorWrite sensor, Topology topology) {
         topology.requireKind(sensor.kind());
-        if (topology.gateway(sensor.gateway()) == null) {
+        if (!sensor.gateway().isEmpty() && topology.gateway(sensor.gateway()) == null) {
             throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");
         }
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Liabilities;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
@@ -109,6 +110,13 @@ public interface Registry {
 
     /** What {@link #putAll} would do, without doing it. */
     CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> sensors);
+
+    /**
+     * Takes readings that sensors sent by themselves. Each counts as created if it is its sensor's newest, and otherwise as unchanged.
+     *
+     * @param gateway unless it is empty, the sensors of other gateways are refused
+     */
+    CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway);
 
     /** A sensor with its model, or {@code NOT_FOUND}. */
     CompletableFuture<Registered> get(String id);

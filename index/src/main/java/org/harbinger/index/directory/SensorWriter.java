@@ -88,9 +88,9 @@ final class SensorWriter {
             if (topology.kind(kind) == null || topology.cluster().containsClosedKinds(kind)) {
                 return refused(beingDeleted("kind", kind));
             }
-            return topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway)
-                    ? refused(beingDeleted("gateway", gateway))
-                    : this;
+            boolean gone =
+                    topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway);
+            return gone && !gateway.isEmpty() ? refused(beingDeleted("gateway", gateway)) : this;
         }
 
         /** This plan, with a note to give up the ledger if it takes the sensor away from a shared gateway. */

@@ -85,7 +85,8 @@ public final class Entries {
                 .setKey(KeyEntry.newBuilder()
                         .setName(key.name())
                         .setSecretHash(key.secretHash())
-                        .setQueriesPerS(key.queriesPerSecond()))
+                        .setQueriesPerS(key.queriesPerSecond())
+                        .setPushGateway(key.pushGateway()))
                 .build();
     }
 
@@ -138,6 +139,6 @@ public final class Entries {
     }
 
     static ApiKey key(KeyEntry entry) {
-        return new ApiKey(entry.getName(), entry.getSecretHash(), entry.getQueriesPerS());
+        return new ApiKey(entry.getName(), entry.getSecretHash(), entry.getQueriesPerS(), entry.getPushGateway());
     }
 }

@@ -1,6 +1,7 @@
 package org.harbinger.index.map;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
@@ -46,8 +47,8 @@ public final class OperatorTokens {
         }
     }
 
-    /** The entry by which the run of {@code epoch} replaces the token. */
-    public static Entry replace(long epoch, Topology seen, String hash) {
+    /** The entries by which the run of {@code epoch} replaces the token, and revokes the keys that can write. */
+    public static List<Entry> replace(long epoch, Topology seen, String hash) {
         requireNew(hash, seen);
         ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen).setOperatorTokenHash(hash);
         cluster.getRepairsBuilder()
@@ -57,7 +58,9 @@ public final class OperatorTokens {
                 .clearReplacedTokenHashes()
                 .addAllReplacedTokenHashes(replacedByRecovery(seen))
                 .addReplacedTokenHashes(seen.operatorTokenHash());
-        return Entries.of(cluster);
+        Stream<Entry> revoked =
+                seen.keys().stream().filter(ApiKey::mayPush).map(key -> Entries.deleted(Entries.of(key)));
+        return Stream.concat(Stream.of(Entries.of(cluster)), revoked).toList();
     }
 
     private static Recovery recoveryOf(Topology map) {

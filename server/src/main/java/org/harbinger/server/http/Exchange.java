@@ -131,10 +131,10 @@ abstract class Exchange {
 
     private void chargeTo(String caller, Route.Access access) {
         if (access != Route.Access.ANYONE) {
-            ByteBudget.Share share = access == Route.Access.APP ? ByteBudget.Share.SMALL : ByteBudget.Share.OPERATOR;
+            ByteBudget.Share share = access.isOperatorOnly() ? ByteBudget.Share.OPERATOR : ByteBudget.Share.SMALL;
             account = caller;
             charge = charge.movedTo(caller, share);
-            footprint.usedBy(caller, access == Route.Access.APP ? ByteBudget.Share.CONNECTION : share);
+            footprint.usedBy(caller, access.isOperatorOnly() ? share : ByteBudget.Share.CONNECTION);
         }
     }
 

@@ -21,6 +21,8 @@ public record Route(
         ANYONE,
         /** Apps within their quota, from any web origin, and the operator. */
         APP,
+        /** Keys that may push readings, and the operator. */
+        PUSHER,
         OPERATOR,
         /** The operator, also with a token that an unfinished recovery has replaced. */
         RECOVERING_OPERATOR;

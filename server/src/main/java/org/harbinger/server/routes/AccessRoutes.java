@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.map.ApiKey;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Apps' keys and the operator's token. Only hashes are stored, and no secret is logged. */
+/** The keys of apps and of sources that push, and the operator's token. Only hashes are stored, and no secret is logged. */
 public final class AccessRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
 
@@ -29,6 +30,7 @@ public final class AccessRoutes {
     private record KeyView(
             String name,
             double queriesPerSecond,
+            @Nullable String push,
             @Nullable String secretHash,
             @Nullable String secret) {}
 
@@ -62,8 +64,8 @@ public final class AccessRoutes {
 
     /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
     private KeyView putKey(Request request) {
-        Fields fields =
-                request.fields().allowOnly(List.of("queries_per_s", "new_secret", "secret_hash", "proposed_secret"));
+        Fields fields = request.fields()
+                .allowOnly(List.of("queries_per_s", "push", "new_secret", "secret_hash", "proposed_secret"));
         String name = request.pathValue();
         boolean keepSecret = !fields.flag("new_secret", false);
         Optional<String> givenHash =
@@ -72,17 +74,33 @@ public final class AccessRoutes {
         String secret = fields.has("proposed_secret")
                 ? Secrets.requireUsable("proposed_secret", fields.text("proposed_secret"))
                 : Secrets.newApiKey();
-        ApiKey fresh = new ApiKey(name, Secrets.hash(secret), fields.number("queries_per_s"));
+        String freshHash = Secrets.hash(secret);
+        String push = fields.has("push") ? fields.id("push") : null;
+        if (push != null && !push.isEmpty() && node.topology().gateway(push) == null) {
+            throw Refusal.invalid("push", push + " is not a gateway here; add it first");
+        }
         // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
-        ApiKey key = request.write(() -> admin.changeKey(
-                name,
-                old -> givenHash
-                        .or(() -> old.filter(_ -> keepSecret).map(ApiKey::secretHash))
-                        .map(hash -> new ApiKey(name, hash, fresh.queriesPerSecond()))
-                        .orElse(fresh)));
+        ApiKey key = request.write(() -> admin.changeKey(name, old -> {
+            String hash = givenHash
+                    .or(() -> old.filter(_ -> keepSecret).map(ApiKey::secretHash))
+                    .orElse(freshHash);
+            String gateway = push != null ? push : old.map(ApiKey::pushGateway).orElse("");
+            // An app's secret is often public, as in a web page.
+            Refusal.require(
+                    old.filter(was -> was.secretHash().equals(hash)
+                                    && !was.pushGateway().equals(gateway))
+                            .isEmpty(),
+                    "push",
+                    "of an existing key can change only together with its secret; ask for a new secret");
+            double quota = gateway.isEmpty()
+                    ? fields.number("queries_per_s")
+                    : fields.number(
+                            "queries_per_s", old.map(ApiKey::queriesPerSecond).orElse(0.0));
+            return new ApiKey(name, hash, quota, gateway);
+        }));
         node.revocations().awaitSaved().join();
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
-        return view(key, false, key.equals(fresh) ? secret : null);
+        return view(key, false, key.secretHash().equals(freshHash) ? secret : null);
     }
 
     private Removal revokeKey(Request request) {
@@ -108,6 +126,11 @@ public final class AccessRoutes {
     }
 
     private static KeyView view(ApiKey key, boolean withHash, @Nullable String secret) {
-        return new KeyView(key.name(), key.queriesPerSecond(), withHash ? key.secretHash() : null, secret);
+        return new KeyView(
+                key.name(),
+                key.queriesPerSecond(),
+                key.mayPush() ? key.pushGateway() : null,
+                withHash ? key.secretHash() : null,
+                secret);
     }
 }

@@ -166,7 +166,11 @@ public final class CatalogRoutes {
         Gateway given = Bodies.gateway(fields, pathId);
         return map -> {
             Gateway old = map.gateway(given.id());
-            if (old == null || !old.address().equals(given.address())) {
+            Refusal.require(
+                    old == null || !old.relays() || fields.has("address"),
+                    "address",
+                    "is required, since this gateway has one; to take that away, give an empty one");
+            if (given.relays() && (old == null || !old.address().equals(given.address()))) {
                 requireDiallable(given.address());
             }
             boolean paused = fields.flag("paused", old != null && old.paused());

@@ -83,8 +83,12 @@ public final class RestoreRoutes {
 
     /** Throws a {@link Refusal} unless the fields are a key of a backup. */
     public static ApiKey keyOf(Fields fields) {
-        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash"));
-        return new ApiKey(fields.text("name"), fields.text("secret_hash"), fields.number("queries_per_s"));
+        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash", "push"));
+        return new ApiKey(
+                fields.text("name"),
+                fields.text("secret_hash"),
+                fields.number("queries_per_s"),
+                fields.text("push", ""));
     }
 
     private Map<String, Integer> key(Request request) {

@@ -1,0 +1,51 @@
+package org.harbinger.client;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Refusal;
+import org.harbinger.client.transport.Line;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Json;
+import org.harbinger.wire.PushLines;
+
+/**
+ * Hands a cluster the readings that sensors have sent by themselves. It is thread-safe.
+ *
+ * <p>When a future completes, a majority has saved each reading that its report does not refuse. The report counts a reading as
+ * {@code created} if it was its sensor's newest, and as {@code unchanged} if it was a repeat or came late. Readings may be sent in any
+ * order and any number of times, so a call moves on from a slow server as a search does. If it fails, with a {@link Refusal}, some may
+ * have been saved: send them all again.
+ */
+public final class Pusher {
+    /** A server keeps trying for this long. */
+    private static final long WAIT_NANOS = 30_000_000_000L;
+
+    private final Supplier<ClientLane> lanes;
+    private final Map<String, String> headers;
+
+    Pusher(Supplier<ClientLane> lanes, Map<String, String> headers) {
+        this.lanes = lanes;
+        this.headers = headers;
+    }
+
+    /** Line n of the report is the n-th reading. A thousand in a call cost the cluster far less than a thousand calls. */
+    public CompletableFuture<BulkReport> push(List<PushedReading> readings) {
+        return pushLines(PushLines.write(readings));
+    }
+
+    /** The same, for readings that are JSON Lines already. */
+    public CompletableFuture<BulkReport> pushLines(byte[] jsonLines) {
+        ApiRequest<BulkReport> request = new ApiRequest<>(
+                ApiRequest.Kind.READ,
+                waitMillis -> new Line.Message("POST", PushLines.PATH, headers, jsonLines),
+                WAIT_NANOS,
+                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), BulkReport.class),
+                reply -> true,
+                null);
+        ClientLane lane = lanes.get();
+        return lane.submit(() -> lane.call(request));
+    }
+}

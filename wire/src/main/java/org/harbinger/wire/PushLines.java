@@ -1,0 +1,50 @@
+package org.harbinger.wire;
+
+import java.io.ByteArrayOutputStream;
+import java.time.Instant;
+import java.util.List;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Refusal;
+import tools.jackson.core.JsonGenerator;
+
+/** Pushed readings as JSON Lines. */
+public final class PushLines {
+    public static final String PATH = "/v1/readings";
+
+    private static final List<String> FIELDS = List.of("id", "value", "out_of_service", "taken_at");
+
+    private PushLines() {}
+
+    /** A sensor that is out of service matches nothing, so a value beside that is left out. */
+    public static PushedReading read(Fields fields) {
+        fields.allowOnly(FIELDS);
+        Refusal.require(
+                fields.has("taken_at"),
+                "taken_at",
+                "is required: the time shows a repeat, and which reading is the newest");
+        long takenAtMillis = fields.timeMillis("taken_at");
+        return fields.flag("out_of_service", false)
+                ? PushedReading.outOfService(fields.id("id"), takenAtMillis)
+                : PushedReading.of(fields.id("id"), fields.number("value"), takenAtMillis);
+    }
+
+    public static byte[] write(List<PushedReading> readings) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(80 * readings.size());
+        try (JsonGenerator json =
+                Json.MAPPER.writer().withRootValueSeparator("").createGenerator(out)) {
+            for (PushedReading reading : readings) {
+                json.writeStartObject().writeStringProperty("id", reading.id());
+                if (reading.isOutOfService()) {
+                    json.writeBooleanProperty("out_of_service", true);
+                } else {
+                    json.writeNumberProperty("value", reading.value());
+                }
+                json.writeStringProperty(
+                        "taken_at",
+                        Instant.ofEpochMilli(reading.takenAtMillis()).toString());
+                json.writeEndObject().writeRaw('\n');
+            }
+        }
+        return out.toByteArray();
+    }
+}
