@@ -143,7 +143,9 @@ final class SensorsCommand {
         report(cluster.call("PATCH", pathOf(id), Map.of("reports", state.equals("on"))));
     }
 
-    @Command(description = "Sets a sensor's reads an hour, from 1 to 30.", footer = "  harbinger sensors budget d17 6")
+    @Command(
+            description = "Sets a sensor's reads an hour, from 0 to 30. With 0 it is never contacted.",
+            footer = "  harbinger sensors budget d17 6")
     void budget(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "READS") Integer readsPerHour) {
         report(cluster.call("PATCH", pathOf(id), Map.of("reads_per_hour", readsPerHour)));
         if (cluster.call("GET", pathOf(id), null).path("budget_pending").asBoolean(false)) {

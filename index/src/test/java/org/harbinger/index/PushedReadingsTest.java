@@ -149,7 +149,9 @@ class PushedReadingsTest {
             for (Registered held : cluster.listAll()) {
                 PushedReading expected = newest.get(held.sensor().id());
                 assertThat(held.reading().value()).isEqualTo(expected.value());
-                assertThat(held.reading().takenAtMillis()).isEqualTo(expected.takenAtMillis());
+                // Its date is capped by its arrival, and the servers' agreed time may be a moment behind the test's.
+                assertThat(expected.takenAtMillis() - held.reading().takenAtMillis())
+                        .isBetween(0L, 2L);
                 assertThat(held.reading().seq()).isEqualTo(seen.merge(expected.id(), 1L, Long::sum));
             }
             cluster.start(victim);

@@ -139,7 +139,7 @@ class ApiTest {
         Map<String, String> bridge = keyIn(ok("PUT", "/v1/keys/bridge", "{'push':'feed'}"));
         Map<String, String> app = keyIn(ok("PUT", "/v1/keys/reader", "{'queries_per_s':5}"));
         assertThat(refusal(400, "PUT", "/v1/keys/reader", "{'push':'feed'}")).isEqualTo("push");
-        String at = "'taken_at':'" + Instant.now().minusSeconds(5) + "'";
+        String at = "'taken_at':'" + Instant.now() + "'";
         String lines = "{'id':'fed','value':1.25," + at + "}\n{'id':'lone','out_of_service':true," + at + "}";
 
         call(401, "POST", "/v1/readings", lines, app);
@@ -323,7 +323,8 @@ class ApiTest {
         assertThat(refusal(400, "GET", "/v1/search?kind=nois&gte=1", "")).isEqualTo("kind");
 
         String line = "{'id':'h','address':'" + Ports.freeAddress() + "','reads_per_s':5}";
-        assertThat(refusal(400, "POST", "/v1/gateways", line + "\n{'id':'i'}")).isEqualTo("address");
+        assertThat(refusal(400, "POST", "/v1/gateways", line + "\n{'id':'i','reads_per_s':5}"))
+                .isEqualTo("address");
         refusal(404, "GET", "/v1/gateways/h", "");
         ok("POST", "/v1/gateways", line);
         ok("PATCH", "/v1/gateways/h", "{'paused':true}");

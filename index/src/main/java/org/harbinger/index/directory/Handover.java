@@ -249,6 +249,9 @@ final class Handover {
                             .setLastSeq(left.getLastSeq())
                             .setLedgerLost(left.getLedgerLost()
                                     || row.getIntent().getSensor().getWasShared());
+                    if (left.getPushed().getNumbers() > 0) {
+                        tombstone.getPushedBuilder().setNumbers(left.getPushed().getNumbers());
+                    }
                     if (left.hasReporting()) {
                         tombstone.setReporting(left.getReporting().toBuilder().clearArm());
                     }

@@ -111,7 +111,10 @@ final class Pushes {
     }
 
     private static boolean takeOutOfService(ShardState state, int slot, Observation seen) {
-        if (Observations.isBeforeReading(state, slot, seen) || state.stays.rulesOut(slot, seen.dateMillis())) {
+        // With no reading, the table holds the date of the last move.
+        boolean elsewhere = state.stays.rulesOut(slot, seen.dateMillis())
+                || (state.table.seq(slot) == 0 && seen.dateMillis() <= Observations.readingMillis(state, slot, seen));
+        if (elsewhere || Observations.isBeforeReading(state, slot, seen)) {
             return false;
         }
         Observations.storeOutOfService(state.table, slot, seen);
