@@ -20,3 +20,6 @@ The script passes, with its own proxy and with HAProxy.
 
 **Cost.** Writes get a 503 for up to a second after a stall, or a leap of the wall clock. A bulk load gets one if a row that it would change was written by someone else after the request's head arrived.
 A write slower than 40 ms asks the last writer's server for its time, and waits up to a second if that is silent. Each query loop has a timer of 25 ms.
+
+**Outcome.** That fix could not reach a request that was still inside the proxy. [Tickets](write-tickets.md) replaced it, and cover that case too for any client that sends one, as ours all do.
+`WriteOrderTest` holds the Java client's writes in a proxy, and every burn seed holds writes for up to five minutes.

@@ -15,3 +15,6 @@
 **What is left.** By reading: between servers the order is known only to the time that the question takes to arrive. And a write leaves its own stamp, as before, if the other server does not answer within 250 ms, or started with a clock over 5 s behind.
 
 **Cost.** One call to another server, for a write that follows one of that server's to the same thing within 5 s; up to 250 ms if it has just fallen silent. One more field in the directory's entries.
+
+**Outcome.** What was left did happen: with the last write's server paused, the first of three writes 33 ms apart undid the third. With [tickets](write-tickets.md) a row's number never falls, and no
+server is asked about it. The test is now in `ArrivalOrderTest`.

@@ -1,5 +1,7 @@
 # Which of two writes comes last
 
+This was the design of 0.2.0. [Tickets](write-tickets.md) have replaced it.
+
 A write that reached a server must not undo one that came later, even if nobody hung up: a proxy may keep the connection open.
 
 | Option | Stops a write that is held up... | Cost | |

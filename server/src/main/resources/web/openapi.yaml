@@ -52,6 +52,25 @@ paths:
             application/vnd.harbinger.answer: {}
             application/vnd.harbinger.packed: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tickets:
+    post:
+      tags: [Sensors]
+      summary: Take a ticket, which fixes a write's place among all writes
+      description: Send it in the write's Harbinger-Ticket header. Taking one changes nothing, and it need not be used.
+      parameters:
+        - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1}}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ticket]
+                properties:
+                  ticket: {type: string}
+                  more: {type: array, items: {type: string}, description: "With a count above 1: the later tickets, in order."}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensors:
     get:
       tags: [Sensors]
@@ -72,6 +91,7 @@ paths:
       summary: Register many sensors
       description: One sensor on each line, with its id. A refused row does not stop the others.
       parameters:
+        - {$ref: "#/components/parameters/ticket"}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Report, but change nothing"}
       requestBody:
         required: true
@@ -113,29 +133,32 @@ paths:
       summary: Read a sensor, its last reading and its budget
       security: [{}, {key: []}, {operator: []}]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorState"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/SensorState"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Sensors]
       summary: Register, change or move a sensor
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SensorInput"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       tags: [Sensors]
       summary: Pause a sensor, or change its budget
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SensorChange"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Sensors]
       summary: Remove a sensor
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -174,6 +197,7 @@ paths:
     put:
       tags: [Models]
       summary: Upload a sensor's model
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
@@ -185,6 +209,7 @@ paths:
       tags: [Models]
       summary: Upload many sensors' models
       description: One model on each line, with its sensor's id.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/jsonl: {schema: {$ref: "#/components/schemas/Model"}}}
@@ -204,6 +229,7 @@ paths:
     put:
       tags: [Models]
       summary: Upload the model that a kind's sensors share
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
@@ -225,21 +251,23 @@ paths:
       summary: Read a kind
       security: [{}, {key: []}, {operator: []}]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Kinds and gateways]
       summary: Add a kind, or change anything but its family
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       tags: [Kinds and gateways]
       summary: Change some of a kind's fields
       description: A narrower range forgets the readings outside it.
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content:
@@ -248,11 +276,12 @@ paths:
               type: object
               properties: {unit: {type: string}, min: {type: number}, max: {type: number}, max_age_s: {type: integer}, fault_codes: {type: array, items: {type: number}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Kinds and gateways]
       summary: Delete a kind that has no sensors
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -286,6 +315,7 @@ paths:
     post:
       tags: [Kinds and gateways]
       summary: Add or replace many gateways, all or none
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}}
@@ -298,30 +328,33 @@ paths:
       tags: [Kinds and gateways]
       summary: Read a gateway
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
       tags: [Kinds and gateways]
       summary: Add or replace a gateway
       description: Without `paused`, a paused gateway stays paused.
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       tags: [Kinds and gateways]
       summary: Pause a gateway, or change its capacity
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/GatewayChange"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
       tags: [Kinds and gateways]
       summary: Remove a gateway that no sensor uses
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -339,6 +372,7 @@ paths:
     put:
       tags: [Access]
       summary: Create a key, or change its quota
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/KeyInput"}}}
@@ -348,6 +382,7 @@ paths:
     delete:
       tags: [Access]
       summary: Revoke a key
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -355,6 +390,7 @@ paths:
     put:
       tags: [Access]
       summary: Replace the operator's token
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
@@ -406,22 +442,24 @@ paths:
       tags: [Cluster]
       summary: Read the settings
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
       tags: [Cluster]
       summary: Change some settings
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/servers/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     patch:
       tags: [Cluster]
       summary: Start or call off moving every replica off a server
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Draining"}}}
@@ -431,6 +469,7 @@ paths:
     delete:
       tags: [Cluster]
       summary: Forget a server that holds no replicas
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -474,6 +513,7 @@ paths:
       tags: [Cluster]
       summary: Prepare for a backup to be loaded
       description: Every budget starts spent, and sequence numbers start above any that the old cluster can have reached.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RestoreInput"}}}
@@ -493,6 +533,7 @@ paths:
       summary: End the restore
       description: Answers stay incomplete if sensors that a recovery lost are still missing, or if another backup's restore is unfinished.
       parameters:
+        - {$ref: "#/components/parameters/ticket"}
         - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       requestBody:
         required: true
@@ -506,6 +547,7 @@ paths:
       summary: Say that a restore is under way
       description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already, of that backup if one is named.
       parameters:
+        - {$ref: "#/components/parameters/ticket"}
         - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
@@ -515,6 +557,7 @@ paths:
       summary: Abandon the restore, and any sensors that a recovery lost
       description: With `backup`, only that backup's restore is given up.
       parameters:
+        - {$ref: "#/components/parameters/ticket"}
         - {name: backup, in: query, schema: {type: string}, description: "A name for the backup, formed as an id. Its restore is under way until it is ended by that name, or abandoned."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
@@ -526,6 +569,7 @@ paths:
       description: The new kind may have another family, and starts with no model. A kind that has sensors is left as it is, with a 409.
       parameters:
         - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/ticket"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}
@@ -537,6 +581,7 @@ paths:
       tags: [Cluster]
       summary: Add a backup's key, unless its name is in use or it was revoked here
       description: "`saved` is 1 if the cluster then has that key, and otherwise 0."
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RestoreKeyInput"}}}
@@ -549,6 +594,7 @@ paths:
       summary: Add a backup's gateways that the cluster lacks, during a restore
       description: One on each line, all or none. Those that ran in the backup are then paused, even if the cluster had them already, unless `may_run` is set.
       parameters:
+        - {$ref: "#/components/parameters/ticket"}
         - {name: may_run, in: query, schema: {type: boolean}, description: "No other cluster can be reading their sensors. Those that ran in the backup are added running, or resumed if only a restore paused them."}
       requestBody:
         required: true
@@ -561,6 +607,7 @@ paths:
       tags: [Cluster]
       summary: Add a backup's sensors that are not registered
       description: One on each line, with its reading, misses and model. It needs `POST /v1/restores` first.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/jsonl: {schema: {$ref: "#/components/schemas/SensorState"}}}
@@ -607,6 +654,11 @@ components:
     id: {name: id, in: path, required: true, schema: {type: string}, description: Any text of up to 128 bytes}
     kind: {name: kind, in: path, required: true, schema: {type: string}}
     name: {name: name, in: path, required: true, schema: {type: string}}
+    ticket: {name: Harbinger-Ticket, in: header, schema: {type: string}, description: "From POST /v1/tickets. Take one for each write, and send the same one with every retry. The write is refused with a 409 if one with a later ticket was saved first."}
+    ifMatch: {name: If-Match, in: header, schema: {type: string}, description: "The write is refused with a 412 unless its target has one of these ETags, or with *, unless it exists."}
+    ifNoneMatch: {name: If-None-Match, in: header, schema: {type: string}, description: "The write is refused with a 412 if its target has one of these ETags, or with *, if it exists."}
+  headers:
+    ETag: {schema: {type: string}, description: "For If-Match. A sensor's is its version in quotes, which its readings do not change."}
   responses:
     Problem:
       description: A refusal, in RFC 9457 form. 429 and 503 carry Retry-After.

@@ -15,7 +15,9 @@ public final class Refusal extends RuntimeException {
         EXPIRED,
         TOO_LARGE,
         OVER_QUOTA,
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** The write asked for a state that its sensor, or other thing, is not in. */
+        PRECONDITION_FAILED
     }
 
     private final Code code;
@@ -46,6 +48,16 @@ public final class Refusal extends RuntimeException {
         if (!valid) {
             throw invalid(parameter, problem);
         }
+    }
+
+    /** What to say in place of this refusal if an earlier try of the same write may have been saved. */
+    public Refusal inDoubt() {
+        return code == Code.UNAVAILABLE
+                ? this
+                : new Refusal(
+                        Code.UNAVAILABLE,
+                        parameter,
+                        "this write may have been saved, in whole or in part, before it was refused: " + getMessage());
     }
 
     public Code code() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitNanos how long a healthy server may take on purpose
  * @param isWhole whether a reply is as good as any server could give
  * @param place what it is about, if some servers can answer that more cheaply than others
+ * @param tries where the tries of a write are noted
  */
 record ApiRequest<T>(
         Kind kind,
@@ -21,11 +22,25 @@ record ApiRequest<T>(
         long waitNanos,
         Reader<T> reader,
         Predicate<T> isWhole,
-        Holders.@Nullable Place place) {
+        Holders.@Nullable Place place,
+        @Nullable Tries tries) {
+    /** One that changes nothing. */
+    ApiRequest(
+            Kind kind,
+            IntFunction<Line.Message> message,
+            long waitNanos,
+            Reader<T> reader,
+            Predicate<T> isWhole,
+            Holders.@Nullable Place place) {
+        this(kind, message, waitNanos, reader, isWhole, place, null);
+    }
+
     enum Kind {
         SEARCH,
         READ,
-        /** Never sent to a second server while the first may still act on it: on waking, that could undo a later one. */
+        /** A read that is usually quick, and that keeps trying for as long as the write that waits for it would. */
+        TICKETS,
+        /** Never sent to a second server while the first may still act on it: a few, such as a split, would be made twice. */
         WRITE
     }
 

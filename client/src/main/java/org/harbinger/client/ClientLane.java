@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -17,8 +16,8 @@ import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only the two that submit may
- * be called from another thread.
+ * One thread with its own links to every server. Lanes share nothing, so nothing is locked. Only {@link #submit} and
+ * {@link #callUntilGivenUp} may be called from another thread.
  */
 final class ClientLane {
     private static final int MAX_CALLS = 8192;
@@ -58,24 +57,17 @@ final class ClientLane {
         }
     }
 
-    /**
-     * As {@link #submit}, for a {@code start} that gives a {@link #call}. If the app ends the outcome first, the call is
-     * cancelled soon after. What {@code start} is handed says so at once.
-     */
-    <T> CompletableFuture<T> submitUntilGivenUp(Function<BooleanSupplier, CompletableFuture<T>> start) {
-        CompletableFuture<T> outcome = new CompletableFuture<>();
-        submit(() -> {
-                    CompletableFuture<T> call = start.apply(outcome::isDone);
-                    outcome.whenComplete((value, cause) -> {
-                        if (!call.isDone()) {
-                            submit(() -> CompletableFuture.completedFuture(call.cancel(false)));
-                        }
-                    });
-                    return call;
-                })
-                .handle((reply, failure) ->
-                        failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure));
-        return outcome;
+    /** Makes a {@link #call} on this lane. If the app ends {@code outcome} first, the call is cancelled soon after. */
+    <T> CompletableFuture<T> callUntilGivenUp(CompletableFuture<T> outcome, ApiRequest<T> request) {
+        return submit(() -> {
+            CompletableFuture<T> call = call(request);
+            outcome.whenComplete((value, cause) -> {
+                if (!call.isDone()) {
+                    submit(() -> CompletableFuture.completedFuture(call.cancel(false)));
+                }
+            });
+            return call;
+        });
     }
 
     <T> CompletableFuture<T> call(ApiRequest<T> request) {

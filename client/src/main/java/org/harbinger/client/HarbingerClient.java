@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
@@ -42,7 +43,9 @@ public final class HarbingerClient implements AutoCloseable {
 
     private final List<ClientLane> lanes = new ArrayList<>();
     private final AtomicInteger turn = new AtomicInteger();
-    private final WriteOrder writeOrder = new WriteOrder();
+    /** By token. */
+    private final Map<String, TicketQueue> ticketQueues = new ConcurrentHashMap<>();
+
     private final Format format;
     private final Map<String, String> searchHeaders = new LinkedHashMap<>();
     private final SuspendWatch suspends;
@@ -112,7 +115,7 @@ public final class HarbingerClient implements AutoCloseable {
 
     /** The registry and the cluster's controls. */
     public Operator operator(String token) {
-        return new Operator(this::nextLane, writeOrder, token);
+        return new Operator(this::nextLane, ticketQueues, token);
     }
 
     /** Pushes readings with this client's API key, which must have been made with {@code --push}. */

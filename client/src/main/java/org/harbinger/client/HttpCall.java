@@ -18,11 +18,13 @@ import tools.jackson.core.JacksonException;
 final class HttpCall<T> extends Call<T, ServerLink> {
     private static final long SLOW_NANOS = 70_000_000;
     private static final long DEADLINE_NANOS = 5_000_000_000L;
+    private static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
     private static final String UNTRUSTED =
             "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
 
     private final ClientLane lane;
     private final ApiRequest<T> request;
+    private final Tries tries;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private final List<ServerLink> distrusted = new ArrayList<>(0);
     /** It grows, in case it is the network that is slow. */
@@ -35,9 +37,10 @@ final class HttpCall<T> extends Call<T, ServerLink> {
                         request.kind() == ApiRequest.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
                         request.waitNanos(),
                         SLOW_NANOS,
-                        DEADLINE_NANOS));
+                        request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS));
         this.lane = lane;
         this.request = request;
+        this.tries = request.tries() == null ? new Tries() : request.tries();
     }
 
     /** Cancelling the result, on the lane, ends the call and hangs up on its server. */
@@ -120,6 +123,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
 
             @Override
             public void failed(Throwable cause) {
+                tries.lost(cause);
                 lose(cause, attempt);
             }
         })::cancel;
@@ -131,12 +135,14 @@ final class HttpCall<T> extends Call<T, ServerLink> {
             lane.holders().learn(request.place(), holders);
         }
         if (response.status() >= 300) {
+            tries.refused(response.status());
             attempt.refused(Problem.refusalOf(response.status(), response.body(), response.length()));
             return;
         }
         try {
             attempt.answered(request.reader().read(response, attempt.link().server(), attempt.sentNanos()));
         } catch (IOException | JacksonException damaged) {
+            tries.lost(damaged);
             attempt.lacked(describe(damaged));
         }
     }
@@ -176,6 +182,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
         if (refusal.code() == Refusal.Code.OVER_QUOTA && request.kind() == ApiRequest.Kind.SEARCH) {
             lane.throttle().refused(refusal, lane.nowNanos());
         }
-        result.completeExceptionally(refusal);
+        result.completeExceptionally(
+                request.kind() == ApiRequest.Kind.WRITE && tries.anyUnanswered() ? refusal.inDoubt() : refusal);
     }
 }

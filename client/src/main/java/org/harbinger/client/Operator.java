@@ -2,11 +2,12 @@ package org.harbinger.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -29,6 +30,10 @@ import tools.jackson.databind.JsonNode;
  * <p>A write has been saved by a majority when its future completes. Futures fail with a {@link Refusal}. After
  * {@code UNAVAILABLE} a write may or may not have happened, and is safe to repeat. To give a call up, cancel its
  * future or time it out: it is then sent no more.
+ *
+ * <p>Each write takes a ticket from the cluster, in the order of the calls, and every try of it carries that ticket. So
+ * however long a proxy or a server holds it, it cannot undo a later write. It fails with {@code CONFLICT} if a later
+ * write to the same thing was saved first.
  */
 public final class Operator {
     /** A good size for a bulk call, with about four under way at once. */
@@ -41,16 +46,17 @@ public final class Operator {
     private static final long RECOVERY_WAIT_NANOS = 600_000_000_000L;
 
     private static final String RECOVERIES = "/v1/recoveries";
-    private static final String OVERTAKEN =
-            "it was held up, and sending it now could undo a later write; repeat it if it is still wanted";
+
+    /** The paths whose writes are ordered by tickets. The others, such as a recovery, may have no leader to issue one. */
+    private static final Pattern ORDERED = Pattern.compile(
+            "/v1/(sensors|models|gateways|kinds|keys|settings|servers|operator-token|restores)(?![^/?])");
 
     private final Supplier<ClientLane> lanes;
-    private final WriteOrder order;
+    private final TicketQueue tickets;
     private final Map<String, String> headers;
 
-    Operator(Supplier<ClientLane> lanes, WriteOrder order, String token) {
+    Operator(Supplier<ClientLane> lanes, Map<String, TicketQueue> queuesByToken, String token) {
         this.lanes = lanes;
-        this.order = order;
         if (!token.matches("[!-~]*")) { // Checked here, since the HTTP library's complaint could quote the token.
             throw new IllegalArgumentException("the operator's token holds a space or a character that no token has");
         }
@@ -63,6 +69,7 @@ public final class Operator {
                         "gzip",
                         "authorization",
                         "Bearer " + token);
+        this.tickets = queuesByToken.computeIfAbsent(token, unused -> new TicketQueue(lanes, headers));
     }
 
     /** Registers, changes or moves a sensor. */
@@ -70,17 +77,29 @@ public final class Operator {
         return call("PUT", sensorPath(sensor.id()), sensor, Written.class);
     }
 
+    /** Registers a sensor, or fails with {@code PRECONDITION_FAILED} if its id is registered. */
+    public CompletableFuture<Written> createSensor(SensorWrite sensor) {
+        return putSensor(sensor, Map.of("if-none-match", "*"));
+    }
+
+    /** Changes or moves a sensor, or fails with {@code PRECONDITION_FAILED} unless it is registered with this version. */
+    public CompletableFuture<Written> replaceSensor(SensorWrite sensor, long version) {
+        return putSensor(sensor, Map.of("if-match", "\"" + version + "\""));
+    }
+
+    private CompletableFuture<Written> putSensor(SensorWrite sensor, Map<String, String> condition) {
+        byte[] json = Json.MAPPER.writeValueAsBytes(sensor);
+        return send("PUT", sensorPath(sensor.id()), json, condition, Written.class, new Tries());
+    }
+
     /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
     public CompletableFuture<BulkReport> putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
-        List<String> things = dryRun
-                ? List.of()
-                : sensors.stream().map(sensor -> sensorPath(sensor.id())).toList();
-        return send("POST", "/v1/sensors?dry_run=" + dryRun, Json.lines(sensors), things, BulkReport.class);
+        return bulk("/v1/sensors?dry_run=" + dryRun, Json.lines(sensors));
     }
 
     /** Adds those of a backup's lines of {@link SensorState} that are not registered, during a restore. */
     public CompletableFuture<BulkReport> restoreSensors(byte[] jsonLines) {
-        return send("POST", "/v1/restores/current/sensors", jsonLines, List.of(), BulkReport.class);
+        return bulk("/v1/restores/current/sensors", jsonLines);
     }
 
     public CompletableFuture<SensorState> sensor(String id) {
@@ -115,12 +134,12 @@ public final class Operator {
 
     /** Deletes what is at {@code target}, such as {@code /v1/keys/app}. */
     public CompletableFuture<Removal> remove(String target) {
-        AtomicInteger tries = new AtomicInteger();
+        Tries tries = new Tries();
         return linked(
-                send("DELETE", target, new byte[0], WriteOrder.thingAt(target), JsonNode.class, tries),
+                send("DELETE", target, new byte[0], Map.of(), JsonNode.class, tries),
                 reply -> reply.path("existed").asBoolean()
                         ? Removal.REMOVED
-                        : tries.get() == 1 ? Removal.THERE_WAS_NONE : Removal.UNKNOWN);
+                        : tries.anyUnanswered() ? Removal.UNKNOWN : Removal.THERE_WAS_NONE);
     }
 
     /** Says whether the last try found such a sensor. See {@link #remove} for what an earlier one may have done. */
@@ -135,9 +154,7 @@ public final class Operator {
     }
 
     public CompletableFuture<BulkReport> putModels(List<Model> models) {
-        List<String> things =
-                models.stream().map(model -> sensorPath(model.id())).toList();
-        return send("POST", "/v1/models", Json.lines(models), things, BulkReport.class);
+        return bulk("/v1/models", Json.lines(models));
     }
 
     public CompletableFuture<Model> model(String sensorId) {
@@ -178,10 +195,7 @@ public final class Operator {
 
     /** Adds, changes, pauses or resumes gateways, all or none. */
     public CompletableFuture<Void> putGateways(List<Gateway> gateways) {
-        List<String> things = gateways.stream()
-                .map(gateway -> "/v1/gateways/" + Url.encode(gateway.id()))
-                .toList();
-        return withoutReply(send("POST", "/v1/gateways", Json.lines(gateways), things, JsonNode.class));
+        return withoutReply(send("POST", "/v1/gateways", Json.lines(gateways), Map.of(), JsonNode.class, new Tries()));
     }
 
     public CompletableFuture<List<Gateway>> gateways() {
@@ -217,39 +231,57 @@ public final class Operator {
 
     private <T> CompletableFuture<T> call(String method, String target, @Nullable Object body, Class<T> replyType) {
         byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
-        boolean changesOne = !method.equals("GET") && !method.equals("POST");
-        return send(method, target, json, changesOne ? WriteOrder.thingAt(target) : List.of(), replyType);
+        return send(method, target, json, Map.of(), replyType, new Tries());
     }
 
-    private <T> CompletableFuture<T> send(
-            String method, String target, byte[] body, List<String> things, Class<T> replyType) {
-        return send(method, target, body, things, replyType, new AtomicInteger());
-    }
-
-    /** {@code things} are the paths of what it changes. */
-    private <T> CompletableFuture<T> send(
-            String method, String target, byte[] body, List<String> things, Class<T> replyType, AtomicInteger tries) {
-        ClientLane lane = lanes.get();
-        return lane.submitUntilGivenUp(givenUp -> {
-            long beganNanos = lane.nowNanos();
-            ApiRequest<T> request = new ApiRequest<>(
-                    method.equals("GET") || isOnlyALook(target) ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
-                    waitMillis -> {
-                        if (givenUp.getAsBoolean() || !order.leave(things, beganNanos)) {
-                            throw new Refusal(Refusal.Code.UNAVAILABLE, OVERTAKEN);
-                        }
-                        tries.incrementAndGet();
-                        return new Line.Message(method, target, headers, body);
-                    },
-                    target.equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS + uploadNanos(body),
-                    (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
-                    reply -> true,
-                    null);
-            order.began(things, beganNanos);
-            CompletableFuture<T> call = lane.call(request);
-            call.whenComplete((value, cause) -> order.ended(things));
-            return call;
+    /** A line that a later write has overtaken may have been saved before that, by a try that was never answered. */
+    private CompletableFuture<BulkReport> bulk(String target, byte[] lines) {
+        Tries tries = new Tries();
+        return linked(send("POST", target, lines, Map.of(), BulkReport.class, tries), report -> {
+            for (BulkReport.RefusedLine line : report.refused()) {
+                if (tries.anyUnanswered() && TicketQueue.HEADER.equalsIgnoreCase(line.parameter())) {
+                    throw new Refusal(Refusal.Code.CONFLICT, line.parameter(), line.detail()).inDoubt();
+                }
+            }
+            return report;
         });
+    }
+
+    private <T> CompletableFuture<T> send(
+            String method, String target, byte[] body, Map<String, String> condition, Class<T> replyType, Tries tries) {
+        boolean writes = !method.equals("GET") && !isOnlyALook(target);
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        CompletableFuture<Map<String, String>> ticketed =
+                writes && ORDERED.matcher(target).lookingAt()
+                        ? tickets.take(outcome).thenApply(ticket -> {
+                            Map<String, String> all = new TreeMap<>(headers);
+                            all.putAll(condition);
+                            all.put(TicketQueue.HEADER, ticket);
+                            return all;
+                        })
+                        : CompletableFuture.completedFuture(headers);
+        ticketed.thenCompose(all -> lanes.get()
+                        .callUntilGivenUp(
+                                outcome,
+                                new ApiRequest<>(
+                                        writes ? ApiRequest.Kind.WRITE : ApiRequest.Kind.READ,
+                                        waitMillis -> {
+                                            if (outcome.isDone()) {
+                                                throw new Refusal(Refusal.Code.UNAVAILABLE, "the call was given up");
+                                            }
+                                            return new Line.Message(method, target, all, body);
+                                        },
+                                        target.equals(RECOVERIES)
+                                                ? RECOVERY_WAIT_NANOS
+                                                : WAIT_NANOS + uploadNanos(body),
+                                        (reply, server, sentNanos) ->
+                                                Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
+                                        reply -> true,
+                                        null,
+                                        writes ? tries : null)))
+                .handle((reply, failure) ->
+                        failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure));
+        return outcome;
     }
 
     private static <T, R> CompletableFuture<R> linked(CompletableFuture<T> call, Function<T, R> read) {

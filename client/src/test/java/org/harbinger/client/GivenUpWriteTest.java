@@ -7,10 +7,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.wire.Model;
+import org.harbinger.wire.Problem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -68,29 +71,77 @@ class GivenUpWriteTest {
 
     @ParameterizedTest
     @MethodSource("writes")
-    void noRepeatFollowsALaterWriteToTheSameThing(Write write) {
+    void aRepeatCarriesTheFirstTicketEvenAfterLaterWrites(Write write) {
+        world.answer = "{\"created\":1,\"updated\":0,\"unchanged\":0,\"refused\":[],\"version\":1}";
         CompletableFuture<?> first = start(write);
 
         assertThat(start(operator -> operator.deleteSensor(SENSOR.id()))).isCompleted();
         assertThat(start(operator -> operator.remove("/v1/gateways/north"))).isCompleted();
         world.runMillis(40_000);
 
-        assertThat(writesSent()).isEqualTo(3);
-        assertThat(first.exceptionNow()).hasMessageContaining("could undo a later write");
+        assertThat(first).isCompleted();
+        assertThat(ticketsSent()).containsExactly("t1", "t2", "t3", "t1");
     }
 
     @ParameterizedTest
     @ValueSource(longs = {500, 5_000})
-    void oneThatWaitedForAHealthCheckDoesNotFollowALaterWrite(long checkMillis) {
+    void oneThatWaitedForAHealthCheckKeepsItsPlace(long checkMillis) {
         world.status = _ -> 200;
         world.otherReplyMillis = () -> world.targets.size() == 1 ? checkMillis : 1;
-        CompletableFuture<?> first = start(operator -> operator.deleteSensor("1"));
+        var _ = start(operator -> operator.deleteSensor("1"));
 
         assertThat(start(operator -> operator.deleteSensor("1"))).isCompleted();
         world.runMillis(40_000);
 
+        assertThat(ticketsSent()).containsExactly("t2", "t1");
+    }
+
+    @Test
+    void ticketsRiseInTheOrderOfTheCallsThoughTheFirstIsSlow() {
+        world.status = _ -> 200;
+        world.otherReplyMillis = () -> 1;
+        world.ticketMillis = () -> world.ticketRequests == 1 ? 50 : 1;
+        IntStream.rangeClosed(1, 50).forEach(n -> client.operator("token").deleteSensor("t" + n));
+        world.runMillis(1_000);
+
+        assertThat(ticketsSent()).hasSize(50);
+        for (int i = 0; i < world.targets.size(); i++) {
+            assertThat(world.targets.get(i)).endsWith(world.tickets.get(i));
+        }
+        assertThat(world.ticketRequests).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 401, 404, 409, 412})
+    void aRefusalIsFinalOnlyIfNoTryMayHaveBeenSaved(int status) {
+        world.status = _ -> isFirstWrite() ? 503 : status;
+        CompletableFuture<?> repeated = start(operator -> operator.putSensor(SENSOR));
+        CompletableFuture<?> refused = start(operator -> operator.putSensor(SENSOR));
+        world.runMillis(40_000);
+
+        assertThat(((Refusal) repeated.exceptionNow()).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(Problem.statusOf(((Refusal) refused.exceptionNow()).code())).isEqualTo(status);
+    }
+
+    @Test
+    void aLineThatWasOvertakenIsReportedOnlyIfNoTryMayHaveSavedIt() {
+        world.answer = """
+                {"created":0,"updated":0,"unchanged":0,
+                "refused":[{"line":1,"id":"d 1","parameter":"Harbinger-Ticket","detail":"overtaken"}]}""";
+        CompletableFuture<?> repeated = start(operator -> operator.putSensors(List.of(SENSOR), false));
+        CompletableFuture<?> answered = start(operator -> operator.putSensors(List.of(SENSOR), false));
+        world.runMillis(40_000);
+
+        assertThat(((Refusal) repeated.exceptionNow()).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+        assertThat(answered).isCompleted();
+    }
+
+    @Test
+    void aRecoveryNeedsNoTicket() {
+        var _ = start(operator -> operator.call("POST", "/v1/recoveries", Map.of()));
+
         assertThat(writesSent()).isOne();
-        assertThat(first.exceptionNow()).hasMessageContaining("could undo a later write");
+        assertThat(world.ticketRequests).isZero();
     }
 
     @Test
@@ -135,6 +186,10 @@ class GivenUpWriteTest {
 
     private boolean isFirstWrite() {
         return writesSent() == 1 && isWrite(world.targets.getLast());
+    }
+
+    private List<String> ticketsSent() {
+        return world.tickets.stream().filter(ticket -> !ticket.isEmpty()).toList();
     }
 
     private long writesSent() {

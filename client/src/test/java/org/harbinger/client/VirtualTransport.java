@@ -11,14 +11,17 @@ import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
+import org.harbinger.wire.Json;
 
 /** Virtual time, and servers that answer in a millisecond with one verified row, or as the test says. */
 final class VirtualTransport implements Transport {
     /** In place of a status. */
     static final int SILENCE = 0;
 
+    private static final String TICKETS = "/v1/tickets?count=";
     private static final String ANSWER = """
             {"candidates":[{"id":"d1","label":"verified-match","probability":0.5,"verified_for_ms":8000}],\
             "counts":{"verified_match":1},"complete":true}""";
@@ -34,13 +37,21 @@ final class VirtualTransport implements Transport {
     boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
+    LongSupplier ticketMillis = () -> 1;
+    int ticketRequests;
+
+    /** Of every request but those for tickets. */
     final List<String> targets = new ArrayList<>();
+
+    /** The ticket that each of those carried, or an empty string. */
+    final List<String> tickets = new ArrayList<>();
 
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::atNanos).thenComparingLong(Task::order));
     private final RandomGenerator random = new SplittableRandom(1);
     private long nowNanos;
     private long added;
+    private int issued;
 
     void runMillis(long millis) {
         long endNanos = nowNanos + millis * 1_000_000;
@@ -54,6 +65,10 @@ final class VirtualTransport implements Transport {
     @Override
     public Line lineTo(URI server, Runnable onHeard) {
         return (message, listener) -> {
+            if (message.target().startsWith(TICKETS)) {
+                return issueTickets(server, message, listener, onHeard);
+            }
+            tickets.add(message.headers().getOrDefault(TicketQueue.HEADER, ""));
             searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;
             targets.add(message.target());
             lastHeaders = message.headers();
@@ -73,6 +88,23 @@ final class VirtualTransport implements Transport {
                 wanted[0] = false;
             };
         };
+    }
+
+    private Line.Exchange issueTickets(URI server, Line.Message message, Line.Listener listener, Runnable onHeard) {
+        int count = Integer.parseInt(message.target().substring(TICKETS.length()));
+        boolean[] wanted = {status.applyAsInt(server) != SILENCE};
+        ticketRequests++;
+        schedule(ticketMillis.getAsLong() * 1_000_000, () -> {
+            if (wanted[0]) {
+                onHeard.run();
+                List<String> all =
+                        Stream.generate(() -> "t" + ++issued).limit(count).toList();
+                byte[] body =
+                        Json.MAPPER.writeValueAsBytes(Map.of("ticket", all.getFirst(), "more", all.subList(1, count)));
+                listener.replied(new Line.Response(200, Line.Headers.NONE, body, body.length, body.length));
+            }
+        });
+        return () -> wanted[0] = false;
     }
 
     @Override

@@ -29,12 +29,18 @@ class KindModelVersionsTest {
 
         for (int round = 0; round < 60; round++) {
             cluster.await(CompletableFuture.allOf(
-                    cluster.node("s3").registry().putKindModel(TestCluster.KIND, models.getFirst()),
-                    cluster.node("s4").registry().putKindModel(TestCluster.KIND, models.getLast())));
+                    upload(cluster.node("s3"), models.getFirst()), upload(cluster.node("s4"), models.getLast())));
             cluster.runSeconds(1);
 
             assertThat(modelsHeld(cluster).distinct()).as("round %d", round).hasSize(1);
         }
+    }
+
+    /** On a network this slow, a server may be unable to tell that two writes came together. One repeat must do. */
+    private static CompletableFuture<Void> upload(IndexNode node, ByteString model) {
+        return node.registry()
+                .putKindModel(TestCluster.KIND, model)
+                .exceptionallyCompose(_ -> node.registry().putKindModel(TestCluster.KIND, model));
     }
 
     @Test

@@ -20,10 +20,10 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.History;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
 import org.harbinger.sim.Machine;
@@ -39,7 +39,7 @@ class RandomWritesTest {
     private static final int SERVERS = 5;
     private static final int ROUNDS = 25;
     private static final List<ByteString> KIND_MODELS = List.of(KindModels.of(1), KindModels.of(2));
-    private static final ByteString MODEL =
+    static final ByteString MODEL =
             ByteString.copyFrom(KindModels.fitter(1).fitSensor(new History(new long[0], new double[0], 1, 0)));
 
     /** Gives, once acknowledged, the state that it promises. */
@@ -105,7 +105,7 @@ class RandomWritesTest {
             case 1 -> victim.pauseAtNextSend();
             default -> cluster.sim.network().isolate(victim);
         }
-        cluster.sim.runFor(Duration.ofMillis(Precedence.SIMULTANEOUS_MILLIS + 5 + random.nextInt(2) * 2_000L));
+        cluster.sim.runFor(Duration.ofMillis(WriteOrder.SIMULTANEOUS_MILLIS + 5 + random.nextInt(2) * 2_000L));
         for (CompletableFuture<?> write : sent) {
             if (random.nextBoolean()) {
                 write.cancel(false);

@@ -11,7 +11,8 @@ record TokenHolder(String hash) {
     static final TokenHolder FIRST = new TokenHolder("hash");
 
     <T> CompletableFuture<T> at(IndexNode node, Function<IndexNode, CompletableFuture<T>> request) {
-        return new RequestArrival(node.clock(), 0, 0, this::check).during(() -> request.apply(node));
+        return new RequestArrival(node.clock(), 0, this::check, RequestArrival.Terms.NONE)
+                .during(() -> request.apply(node));
     }
 
     private void check(String inForce) {

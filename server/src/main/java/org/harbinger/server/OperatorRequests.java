@@ -21,13 +21,17 @@ import org.harbinger.server.StallWatch.Stall;
 import org.harbinger.server.http.Receipt;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.routes.TicketRoute;
 
 /**
  * Stands before each of the operator's handlers. A request was let in by its head, perhaps long ago and by an old map.
  * So once it is whole its token is judged again, and its writes carry its {@link RequestArrival} to where they commit.
  */
 final class OperatorRequests implements AutoCloseable {
-    /** A write that waited through a stall this long is refused. After a shorter one it counts as having come at its start. */
+    /**
+     * A write without a ticket that waited through a stall this long is refused. After a shorter one it counts as having
+     * come at its start.
+     */
     private static final long LONG_STALL_NANOS = 1_000_000_000;
 
     /** A process that wakes has connections to accept, and handshakes to finish. */
@@ -59,22 +63,25 @@ final class OperatorRequests implements AutoCloseable {
         }
     }
 
-    /** The route with this before its handler, if it is the operator's. */
-    Route guard(Route route) {
+    /** The route with this before its handler, if it is the operator's, and with an entity tag in its replies. */
+    Route guard(Route untagged) {
+        Route route = WriteHeaders.tagging(untagged);
         if (!route.access().isOperatorOnly() || !(route.handler() instanceof Route.Blocking handler)) {
             return route;
         }
-        boolean writes = !route.method().equals(HttpMethod.GET);
+        boolean writes = !route.method().equals(HttpMethod.GET) && !route.path().equals(TicketRoute.PATH);
         Route.Blocking guarded = request -> admit(route, request, writes).during(() -> handler.handle(request));
         return new Route(
                 route.method(), route.path(), route.access(), route.parameters(), route.maxBodyBytes(), guarded);
     }
 
     private RequestArrival admit(Route route, Request request, boolean writes) {
+        RequestArrival.Terms terms = writes ? WriteHeaders.termsOf(route, request) : RequestArrival.Terms.NONE;
         Receipt receipt = request.receipt();
         long readNanos = receipt.readNanos();
         Optional<Stall> paused = process.around(receipt.earliestNanos());
         if (writes
+                && terms.ticket() == null
                 && paused.filter(stall -> stall.lengthNanos() >= LONG_STALL_NANOS)
                         .isPresent()) {
             throw new Refusal(
@@ -88,8 +95,7 @@ final class OperatorRequests implements AutoCloseable {
         String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         Consumer<String> tokenCheck = hash -> gatekeeper.checkOperator(route.access(), hash, authorization);
         long agoNanos = clock.monotonicNanos() - readNanos;
-        RequestArrival arrival =
-                new RequestArrival(node.clock(), agoNanos, agoNanos + unseenNanos, tokenCheck, receipt.pipeline());
+        RequestArrival arrival = new RequestArrival(node.clock(), agoNanos + unseenNanos, tokenCheck, terms);
         if (writes) {
             node.admin()
                     .currentTopology()

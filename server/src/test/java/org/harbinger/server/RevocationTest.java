@@ -28,9 +28,9 @@ import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
 import org.harbinger.index.admin.Admin;
+import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
 import org.harbinger.ports.Ports;
@@ -325,10 +325,10 @@ class RevocationTest {
                 Socket socket = new Socket(InetAddress.getLoopbackAddress(), listen(api))) {
             socket.getOutputStream().write((raw("GET /v1/status", "") + with).getBytes(UTF_8));
             begun.join();
-            Thread.sleep(Precedence.SIMULTANEOUS_MILLIS);
+            Thread.sleep(WriteOrder.SIMULTANEOUS_MILLIS);
             socket.getOutputStream()
                     .write((afterwards + "GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
-            Thread.sleep(4 * Precedence.SIMULTANEOUS_MILLIS);
+            Thread.sleep(4 * WriteOrder.SIMULTANEOUS_MILLIS);
             meanwhile.run();
             released.complete(null);
             return new String(socket.getInputStream().readAllBytes(), UTF_8);

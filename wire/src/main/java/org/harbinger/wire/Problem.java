@@ -30,6 +30,7 @@ public record Problem(
             case NOT_FOUND -> 404;
             case CONFLICT -> 409;
             case EXPIRED -> 410;
+            case PRECONDITION_FAILED -> 412;
             case TOO_LARGE -> 413;
             case OVER_QUOTA -> 429;
             case UNAVAILABLE -> 503;

@@ -22,7 +22,11 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
     CompletableFuture<ApiKey> change(Function<Optional<ApiKey>, ApiKey> change) {
         AtomicReference<@Nullable ApiKey> saved = new AtomicReference<>();
         return writer.edit(patience, seen -> {
-                    ApiKey key = change.apply(Optional.ofNullable(seen.key(name)));
+                    ApiKey old = seen.key(name);
+                    // A late copy of a request for a new secret must not replace the one that its twin has shown.
+                    ApiKey key = old != null && MapWriter.isRetry(patience.arrival(), MapWriter.key(name), seen)
+                            ? old
+                            : change.apply(Optional.ofNullable(old));
                     saved.set(key);
                     return edit(seen, key);
                 })
@@ -74,6 +78,6 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
                 .map(key -> "the secret with hash " + key.secretHash())
                 .distinct();
         return new MapWriter.Edit(
-                Stream.concat(Stream.of("key " + name), secrets).toList(), entries);
+                Stream.concat(Stream.of(MapWriter.key(name)), secrets).toList(), entries);
     }
 }

@@ -10,12 +10,14 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.SharedGateways;
 import org.harbinger.index.map.Topology;
@@ -30,6 +32,7 @@ import org.harbinger.runtime.Host;
 /** The state of a restore in the map, from its start to its end. {@link Admin} describes each step. */
 record Restores(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
     private static final long MARK_PATIENCE_NANOS = 10_000_000_000L;
+    private static final String THING = "the restore";
     private static final String UNNAMED = "";
     private static final String NOT_COVERED =
             "Sensors may still be missing: some may have been registered after this backup"
@@ -55,6 +58,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                 .thenCompose(_ -> patience.retry(map::refresh))
                 .thenCompose(before -> edit(
                                 patience,
+                                underWay ? List.of(THING, MapWriter.RESTORE_START) : List.of(THING),
                                 cluster -> underWay ? begun(cluster, before, backup) : givenUp(cluster, backup))
                         .thenCompose(saved -> underWay ? announceStart(saved) : announcer.announce(saved))
                         .thenApply(_ -> backup.equals(UNNAMED)
@@ -82,6 +86,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     }
 
     CompletableFuture<List<String>> end(String backup, long backupMark, long epoch) {
+        RequestArrival arrival = patience().arrival(); // The later steps run on other threads.
         return announcer
                 .outliveCounts()
                 .thenCompose(_ -> patience().retry(map::refresh))
@@ -91,7 +96,8 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                     return (loss.getSensors() == 0
                                     ? CompletableFuture.completedFuture(List.<String>of())
                                     : directory.reconciler().missing(loss.getSinceEpoch()))
-                            .thenCompose(missing -> end(backup, epoch, loss, missing, loss.getUnnamed() && !covered));
+                            .thenCompose(missing -> arrival.during(
+                                    () -> end(backup, epoch, loss, missing, loss.getUnnamed() && !covered)));
                 });
     }
 
@@ -145,11 +151,16 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     }
 
     private CompletableFuture<Topology> edit(Patience patience, UnaryOperator<ClusterEntry.Builder> change) {
-        return directory.mapWriter().edit(patience, "the restore", seen -> {
+        return edit(patience, List.of(THING), change);
+    }
+
+    private CompletableFuture<Topology> edit(
+            Patience patience, List<String> things, UnaryOperator<ClusterEntry.Builder> change) {
+        return directory.mapWriter().edit(patience, seen -> {
             if (seen.isRecovering()) {
                 throw new Refusal(Refusal.Code.CONFLICT, "a forced recovery must finish first; see status");
             }
-            return List.of(Entries.of(change.apply(seen.cluster().toBuilder())));
+            return new MapWriter.Edit(things, List.of(Entries.of(change.apply(seen.cluster().toBuilder()))));
         });
     }
 

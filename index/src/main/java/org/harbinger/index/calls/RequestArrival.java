@@ -1,55 +1,54 @@
 package org.harbinger.index.calls;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.function.LongUnaryOperator;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When a request reached this server, and on whose authority. A front states that once, around all the calls that it
- * makes for the request. Any other call arrives as it is made, and needs no token. Thread-safe.
+ * When a request reached this server, on whose authority, and on what terms it writes. A front states that once, around
+ * all the calls that it makes for the request. Any other call arrives as it is made, and needs no token. Thread-safe.
  */
 public final class RequestArrival {
     private static final ScopedValue<RequestArrival> CURRENT = ScopedValue.newInstance();
 
+    /**
+     * What a request says about its writes.
+     *
+     * @param ticket the one that it carries, if any
+     * @param mark with a ticket, a checksum of the request, which tells a retry from other content. Without, the number
+     *     of a connection that carries out its requests in order, or 0.
+     */
+    public record Terms(@Nullable String ticket, int mark, Precondition precondition) {
+        public static final Terms NONE = new Terms(null, 0, Precondition.NONE);
+    }
+
     private final Clock clock;
-    private final long latestNanos;
     private final long earliestNanos;
     private final long earliestWallMillis;
     private final @Nullable Consumer<String> tokenCheck;
-    private final @Nullable Pipeline pipeline;
-    private @Nullable Long stampMillis;
+    private final Terms terms;
+    private @Nullable CompletableFuture<WriteOrder> order;
+    private volatile boolean sent;
 
     /**
-     * @param leastAgoNanos how long ago the request was taken from its socket
-     * @param mostAgoNanos how long ago it may have reached that socket
+     * @param agoNanos how long ago the request may have reached its socket
      * @param tokenCheck given the hash of the operator's token, throws unless the request carries that token
      */
-    public RequestArrival(Clock clock, long leastAgoNanos, long mostAgoNanos, @Nullable Consumer<String> tokenCheck) {
-        this(clock, leastAgoNanos, mostAgoNanos, tokenCheck, null);
-    }
-
-    /** The same for a request that may have others ahead of it on its connection. */
-    public RequestArrival(
-            Clock clock,
-            long leastAgoNanos,
-            long mostAgoNanos,
-            @Nullable Consumer<String> tokenCheck,
-            @Nullable Pipeline pipeline) {
-        this.pipeline = pipeline;
-        long nowNanos = clock.monotonicNanos();
+    public RequestArrival(Clock clock, long agoNanos, @Nullable Consumer<String> tokenCheck, Terms terms) {
         this.clock = clock;
-        this.latestNanos = nowNanos - leastAgoNanos;
-        this.earliestNanos = nowNanos - mostAgoNanos;
-        this.earliestWallMillis = clock.wallMillis() - TimeUnit.NANOSECONDS.toMillis(mostAgoNanos);
+        this.earliestNanos = clock.monotonicNanos() - agoNanos;
+        this.earliestWallMillis = clock.wallMillis() - TimeUnit.NANOSECONDS.toMillis(agoNanos);
         this.tokenCheck = tokenCheck;
+        this.terms = terms;
     }
 
     static RequestArrival current(Clock clock) {
-        return CURRENT.isBound() ? CURRENT.get() : new RequestArrival(clock, 0, 0, null);
+        return CURRENT.isBound() ? CURRENT.get() : new RequestArrival(clock, 0, null, Terms.NONE);
     }
 
     /** Runs {@code calls}. Those that it makes on this thread are for this request. */
@@ -57,34 +56,15 @@ public final class RequestArrival {
         return ScopedValue.where(CURRENT, this).call(calls::get);
     }
 
-    /** By the monotonic clock, a time at which the request was here. */
-    public long latestNanos() {
-        return latestNanos;
+    public Terms terms() {
+        return terms;
     }
 
-    /** Whether it may have lain in its socket unseen, so that those read with it may have been sent much earlier or later. */
-    public boolean isUncertain() {
-        return earliestNanos != latestNanos;
-    }
-
-    /**
-     * The time that all of this request's writes are stamped with. The first call chooses it.
-     *
-     * @param millisAt turns a time of the monotonic clock into one of the stamps'
-     */
-    public synchronized long stampMillis(LongSupplier choose, LongUnaryOperator millisAt) {
-        if (stampMillis == null) {
-            stampMillis = choose.getAsLong();
-            if (pipeline != null && isUncertain()) {
-                pipeline.add(stampMillis, millisAt.applyAsLong(earliestNanos));
-            }
-        }
-        return stampMillis;
-    }
-
-    /** Whether one of this server's stamps is known to be of a request that came before on the same connection. */
-    public boolean follows(long otherStampMillis) {
-        return pipeline != null && pipeline.contains(otherStampMillis);
+    /** The order of a request without a ticket, which all of its writes share. {@code update} is given the last, or null. */
+    public synchronized CompletableFuture<WriteOrder> order(
+            Function<@Nullable CompletableFuture<WriteOrder>, CompletableFuture<WriteOrder>> update) {
+        order = update.apply(order);
+        return order;
     }
 
     /** The longest that the request may have been here. Only the wall clock shows a suspend. */
@@ -94,14 +74,24 @@ public final class RequestArrival {
                 clock.wallMillis() - earliestWallMillis);
     }
 
-    public boolean needsToken() {
-        return tokenCheck != null;
+    /** Call it before sending anything that could commit. */
+    public void noteSent() {
+        sent = true;
+    }
+
+    /** Whether some of the request's writes may have been saved. */
+    public boolean hasSent() {
+        return sent;
     }
 
     /** Refuses the request unless it may act in a cluster whose operator's token has this hash. */
     public void requireToken(String hash) {
-        if (tokenCheck != null) {
-            tokenCheck.accept(hash);
+        try {
+            if (tokenCheck != null) {
+                tokenCheck.accept(hash);
+            }
+        } catch (Refusal replaced) {
+            throw sent ? replaced.inDoubt() : replaced;
         }
     }
 }

@@ -35,8 +35,8 @@ public enum Service {
     FIND_PINS(43),
     QUALITY(29),
     CONTACT_TOTALS(24),
-    /** The time by which a server stamps its writes. */
-    STAMP_TIME(60),
+    /** The map's leader issues tickets, which order writes. */
+    TICKETS(61),
     CIVIL_TIME(28);
 
     private final int offset;

@@ -31,7 +31,7 @@ import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Precedence;
+import org.harbinger.index.map.Tickets;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
@@ -67,12 +67,17 @@ public final class Directory implements Registry {
         this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
         Handover handover = new Handover(partitions, shards, map, clock);
         this.resolver = new Resolver(partitions, shards, handover);
-        this.mapWriter = new MapWriter(map, new Precedence(host.clock(), rpc, map));
+        this.mapWriter = new MapWriter(map, new Tickets(host.clock(), rpc, replicas, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
         this.pushes = new PushWriter(partitions, shards, handover, map, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, map);
         new IntentSweeper(host, replicas, map, handover).start();
+    }
+
+    @Override
+    public CompletableFuture<List<String>> tickets(int count) {
+        return map.serve(patience -> mapWriter.tickets().issue(count, patience));
     }
 
     @Override

@@ -33,6 +33,7 @@ public final class DirectoryMachine implements StateMachine {
     private static final String EVERY_KIND = "";
 
     private DirectoryTable table = new DirectoryTable();
+    private UnknownIds unknown = new UnknownIds();
     private final Map<String, KindFence> fences = new TreeMap<>();
     private volatile long heapBytes;
 
@@ -59,7 +60,7 @@ public final class DirectoryMachine implements StateMachine {
         DirectoryCommand command = Futures.parse(DirectoryCommand.parser(), bytes);
         DirectoryResult.Builder result = DirectoryResult.newBuilder();
         for (Row asked : command.getRowsList()) {
-            Row row = table.get(asked.getId());
+            Row row = rowOf(asked.getId());
             result.addApplied(
                     switch (command.getStep()) {
                         case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked, command);
@@ -79,11 +80,15 @@ public final class DirectoryMachine implements StateMachine {
     public Snapshot snapshot() {
         DirectoryTable.View rows = table.copy();
         List<KindFence> fenced = List.copyOf(fences.values());
+        List<Row> unknownRows = unknown.rows();
         return out -> {
             out.write(FORMAT);
             CodedOutputStream coded = CodedOutputStream.newInstance(out);
             for (KindFence fence : fenced) {
                 coded.writeMessageNoTag(Row.newBuilder().setFence(fence).build());
+            }
+            for (Row row : unknownRows) {
+                coded.writeMessageNoTag(row);
             }
             for (int number = 0; number < rows.size(); number++) {
                 coded.writeMessageNoTag(rows.row(number));
@@ -98,12 +103,15 @@ public final class DirectoryMachine implements StateMachine {
             throw new IOException("a directory snapshot from a later version of Harbinger");
         }
         table = new DirectoryTable();
+        unknown = new UnknownIds();
         fences.clear();
         CodedInputStream coded = CodedInputStream.newInstance(in);
         while (!coded.isAtEnd()) {
             Row row = coded.readMessage(Row.parser(), ExtensionRegistryLite.getEmptyRegistry());
             if (row.hasFence()) {
                 fences.put(row.getFence().getKind(), row.getFence());
+            } else if (row.getUnknown()) {
+                unknown.restore(row);
             } else {
                 table.append(row);
             }
@@ -114,7 +122,7 @@ public final class DirectoryMachine implements StateMachine {
 
     Rows read(DirectoryRead read) {
         Rows.Builder rows = Rows.newBuilder();
-        read.getIdsList().forEach(id -> rows.addRows(table.get(id)));
+        read.getIdsList().forEach(id -> rows.addRows(rowOf(id)));
         DirectoryTable.View all = table.view();
         long end = Math.min(all.size(), (long) read.getFromRow() + read.getLimit());
         for (int number = read.getFromRow(); number < end; number++) {
@@ -125,6 +133,11 @@ public final class DirectoryMachine implements StateMachine {
 
     List<Row> unfinished() {
         return table.unfinished();
+    }
+
+    /** One with epoch 0 and no home if the id is new. */
+    private Row rowOf(String id) {
+        return table.has(id) ? table.get(id) : unknown.rowOf(id);
     }
 
     private boolean fence(KindFence fence) {
@@ -154,6 +167,16 @@ public final class DirectoryMachine implements StateMachine {
         Row.Builder next = row.toBuilder().setEpoch(epoch);
         if (command.hasStamp() && !asked.getKeepsLastWrite()) {
             next.setLastWrite(command.getStamp());
+        }
+        if (command.getStamp().getTicket() != 0) {
+            if (asked.getKeepsLastWrite()) {
+                next.setLastWrite(asked.getLastWrite().toBuilder()
+                        .setMark(command.getStamp().getMark()));
+            }
+            if (!asked.hasIntent() && !table.has(row.getId())) {
+                unknown.put(row.getId(), next.getLastWrite());
+                return true;
+            }
         }
         return put(asked.hasIntent() ? next.setIntent(asked.getIntent()) : next);
     }

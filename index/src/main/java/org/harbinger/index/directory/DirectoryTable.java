@@ -30,7 +30,7 @@ final class DirectoryTable {
     private static final int NO_HOME = 0;
     private static final int SERVER_BITS = 18;
 
-    private static final int ROW_BYTES = 40;
+    private static final int ROW_BYTES = 44;
     private static final int TOMBSTONE_BYTES = 60;
     private static final int INTENT_BYTES = 500;
 
@@ -44,8 +44,13 @@ final class DirectoryTable {
     /** A position in {@link #kindNames} plus one, or {@link #NO_HOME}. */
     private final NarrowColumn kinds = new NarrowColumn(0);
 
-    /** The last write's time above {@link #SERVER_BITS} bits, which hold its server's position in {@link #serverNames}. */
+    /**
+     * The last write's ticket, negated. The logs of 0.2.0 compare stamps of another form, which are positive here: a time
+     * above {@link #SERVER_BITS} bits that hold a position in {@link #serverNames}.
+     */
     private final NarrowColumn lastWrites = new NarrowColumn(0);
+
+    private final NarrowColumn marks = new NarrowColumn(0);
 
     private final List<String> serverNames = new ArrayList<>(List.of(""));
     private final Map<String, Integer> serverCodes = new HashMap<>(Map.of("", 0));
@@ -66,6 +71,7 @@ final class DirectoryTable {
             long[] cells,
             NarrowColumn kinds,
             NarrowColumn lastWrites,
+            NarrowColumn marks,
             List<String> serverNames) {
         Row row(int number) {
             Row.Builder row = Row.newBuilder()
@@ -77,7 +83,9 @@ final class DirectoryTable {
                         .setCell(cells[number]));
             }
             long lastWrite = lastWrites.get(number);
-            if (lastWrite != 0) {
+            if (lastWrite < 0) {
+                row.setLastWrite(WriteStamp.newBuilder().setTicket(-lastWrite).setMark((int) marks.get(number)));
+            } else if (lastWrite > 0) {
                 row.setLastWrite(WriteStamp.newBuilder()
                         .setServer(serverNames.get((int) (lastWrite & ((1 << SERVER_BITS) - 1))))
                         .setArrivedMs(lastWrite >>> SERVER_BITS));
@@ -96,7 +104,8 @@ final class DirectoryTable {
 
     /** A view that is good until the next {@link #put}. */
     View view() {
-        return new View(ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds, lastWrites, serverNames);
+        return new View(
+                ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds, lastWrites, marks, serverNames);
     }
 
     /** A view that never changes, for any thread. */
@@ -111,13 +120,17 @@ final class DirectoryTable {
                 cells.clone(),
                 kinds.copy(),
                 lastWrites.copy(),
+                marks.copy(),
                 List.copyOf(serverNames));
     }
 
-    /** The row of {@code id}; one with epoch 0 and no home if the id is new. */
+    boolean has(String id) {
+        return numberOf(id) != IdIndex.NONE;
+    }
+
+    /** The row of an id that it {@link #has}. */
     Row get(String id) {
-        int number = numberOf(id);
-        return number == IdIndex.NONE ? Row.newBuilder().setId(id).build() : view().row(number);
+        return view().row(numberOf(id));
     }
 
     /** A command gets a row and then puts it, and the look-up is most of its cost. */
@@ -170,7 +183,12 @@ final class DirectoryTable {
         cells[number] = row.getHome().getCell();
         kinds.set(number, row.hasHome() ? kindCode(row.getHome().getKind()) : NO_HOME);
         WriteStamp stamp = row.getLastWrite();
-        lastWrites.set(number, stamp.getArrivedMs() << SERVER_BITS | serverCode(stamp.getServer()));
+        lastWrites.set(
+                number,
+                stamp.getTicket() != 0
+                        ? -stamp.getTicket()
+                        : stamp.getArrivedMs() << SERVER_BITS | serverCode(stamp.getServer()));
+        marks.set(number, Integer.toUnsignedLong(stamp.getMark()));
         asideBytes -= asideBytes(number);
         if (row.hasIntent()) {
             intents.put(number, row.getIntent());

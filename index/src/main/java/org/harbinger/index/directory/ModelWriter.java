@@ -2,6 +2,7 @@ package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -20,7 +21,6 @@ import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
@@ -53,20 +53,48 @@ final class ModelWriter {
     }
 
     CompletableFuture<List<Outcome>> put(List<Registry.ModelUpload> uploads, Patience patience) {
+        writer.tickets().prepare(patience);
+        Set<String> sent = new HashSet<>();
         return patience.untilAll(
                 uploads,
                 UNSETTLED,
                 open -> resolver.resolve(
                                 open.stream().map(Registry.ModelUpload::id).toList(), false, patience)
-                        .thenCompose(found -> tryAll(open, found, patience)));
+                        .thenCompose(found -> tryAll(open, found, sent, patience)));
     }
 
+    /** {@code sent} collects the ids whose uploads have left for their shards. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(
-            List<Registry.ModelUpload> uploads, List<Found> found, Patience patience) {
+            List<Registry.ModelUpload> uploads, List<Found> found, Set<String> sent, Patience patience) {
         return sensors.stamp(found.stream().filter(one -> one.sensor() != null).toList(), patience)
-                .thenCompose(changed -> shards.tryWrite(
-                                address(uploads, found, changed), Addressed::home, ModelWriter::command)
-                        .thenApply(results -> outcomes(found, changed, results.iterator())));
+                .thenCompose(stamps -> {
+                    List<Optional<Outcome>> stamped = stamped(found, stamps.iterator(), sent);
+                    List<Addressed> addressed = address(uploads, found, stamped);
+                    addressed.forEach(row -> sent.add(row.upload.getId()));
+                    return shards.tryWrite(addressed, Addressed::home, ModelWriter::command)
+                            .thenApply(results -> outcomes(stamped, results.iterator()));
+                });
+    }
+
+    /** What became of each stamp, with a refusal for an id that is not registered. */
+    private static List<Optional<Outcome>> stamped(
+            List<Found> found, Iterator<Optional<Outcome>> stamps, Set<String> sent) {
+        List<Optional<Outcome>> stamped = new ArrayList<>();
+        for (Found one : found) {
+            String id = one.row().getId();
+            Optional<Outcome> outcome =
+                    one.sensor() == null ? Optional.of(Outcome.of(Resolver.noSuchSensor(id))) : stamps.next();
+            Refusal refusal = outcome.map(Outcome::refusal).orElse(null);
+            if (refusal != null && sent.contains(id)) {
+                throw refusal.inDoubt();
+            }
+            stamped.add(outcome);
+        }
+        return stamped;
+    }
+
+    private static boolean isStamped(Optional<Outcome> stamp) {
+        return stamp.map(Outcome::saved).isPresent();
     }
 
     /**
@@ -97,19 +125,20 @@ final class ModelWriter {
     /** A kind keeps its first shard for life, so another one means that the kind was deleted and put again. */
     private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis) {
         if (writer.map().topology().group(basis.shardAt(kind, 0).group()) == null) {
-            throw Precedence.overtaken(MapWriter.kind(kind));
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "kind " + kind + " was deleted meanwhile");
         }
         UploadKindModel.Builder upload =
                 UploadKindModel.newBuilder().setModel(model).setVersion(basis.version() + 1);
         return shards.submit(group, Command.newBuilder().setUploadKindModel(upload));
     }
 
-    private static List<Addressed> address(List<Registry.ModelUpload> uploads, List<Found> found, Set<String> changed) {
+    private static List<Addressed> address(
+            List<Registry.ModelUpload> uploads, List<Found> found, List<Optional<Outcome>> stamped) {
         List<Addressed> addressed = new ArrayList<>();
         for (int i = 0; i < uploads.size(); i++) {
             Registered sensor = found.get(i).sensor();
             Home home = found.get(i).row().getHome();
-            if (sensor != null && !changed.contains(uploads.get(i).id())) {
+            if (sensor != null && isStamped(stamped.get(i))) {
                 addressed.add(new Addressed(
                         home,
                         ModelUpload.newBuilder()
@@ -131,16 +160,10 @@ final class ModelWriter {
     }
 
     private static List<Optional<Outcome>> outcomes(
-            List<Found> found, Set<String> changed, Iterator<Optional<RowResult>> results) {
+            List<Optional<Outcome>> stamped, Iterator<Optional<RowResult>> results) {
         List<Optional<Outcome>> outcomes = new ArrayList<>();
-        for (Found one : found) {
-            String id = one.row().getId();
-            if (one.sensor() == null) {
-                outcomes.add(Optional.of(Outcome.of(Resolver.noSuchSensor(id))));
-            } else {
-                outcomes.add(
-                        changed.contains(id) ? Optional.empty() : results.next().flatMap(ModelWriter::outcome));
-            }
+        for (Optional<Outcome> stamp : stamped) {
+            outcomes.add(isStamped(stamp) ? results.next().flatMap(ModelWriter::outcome) : stamp);
         }
         return outcomes;
     }

@@ -96,6 +96,14 @@ public interface Registry {
         }
     }
 
+    /** Rising tickets for writes of any sort, each later than all that were issued before this call. */
+    CompletableFuture<List<String>> tickets(int count);
+
+    /** The name by which a {@link org.harbinger.index.calls.Precondition} refers to a sensor. Its entity tag is its version. */
+    static String thing(String id) {
+        return "sensor " + id;
+    }
+
     /** Registers, changes or moves a sensor. Its budget and sequence number carry over, even from a removed one. */
     CompletableFuture<Saved> put(SensorWrite sensor);
 

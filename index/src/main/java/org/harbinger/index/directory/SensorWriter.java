@@ -1,8 +1,10 @@
 package org.harbinger.index.directory;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,6 +18,9 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.Ticket;
+import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.Registered;
@@ -26,9 +31,10 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.map.BackupMark;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Precedence;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.SharedGateways;
+import org.harbinger.index.map.Tickets;
+import org.harbinger.index.map.Tickets.Admission;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Registers, changes and removes sensors: reads each row, records the write on the condition that no other has been
  * recorded since, and carries out its intent if it has one. A writer that loses that race reads again, and gives way if
- * the other write arrived after it: see {@link Precedence}.
+ * the other write has a later ticket: see {@link WriteOrder}.
  */
 final class SensorWriter {
     private static final String CONTENDED = "others keep changing the same sensor";
@@ -45,7 +51,7 @@ final class SensorWriter {
     private final Resolver resolver;
     private final Handover handover;
     private final MapCache map;
-    private final Precedence precedence;
+    private final Tickets tickets;
     private final Executor background;
 
     /**
@@ -107,18 +113,42 @@ final class SensorWriter {
         }
     }
 
-    /** The map that allows a write, and how the stamps on its rows stand to it. */
-    private record Standing(Topology topology, Precedence.Order order) {
-        void requireNoLaterWrite(Row row) {
-            if (order.later().contains(row.getLastWrite())) {
-                throw Precedence.overtaken("sensor " + row.getId());
-            }
+    /** One call, over all of its rounds, which follow one another. */
+    private final class Call {
+        private final Patience patience;
+        /** For each id whose intent has been sent, the epoch that the first would have given its row. */
+        private final Map<String, Long> intended = new HashMap<>();
+
+        Call(Patience patience) {
+            this.patience = patience;
+            tickets.prepare(patience);
         }
 
-        Row asAsked(Row row) {
-            return order.kept().contains(row.getLastWrite())
-                    ? row.toBuilder().setKeepsLastWrite(true).build()
-                    : row;
+        /** This plan, or a refusal if a later write has overtaken it, or its precondition is false. */
+        Plan judge(Plan plan, Found found, Admission admission) {
+            WriteOrder order = admission.order();
+            WriteStamp last = admission.counted(found.row().getLastWrite());
+            Precondition precondition = patience.arrival().terms().precondition();
+            Refusal refusal = null;
+            if (order.isOvertakenBy(last)) {
+                refusal = order.overtaken(Registry.thing(found.row().getId()), last);
+            } else if (!precondition.equals(Precondition.NONE) && plan.isTaken() && !order.repeats(last)) {
+                Registered sensor = found.sensor();
+                refusal = precondition.refusalAt(sensor == null ? null : Long.toString(sensor.version()));
+            }
+            if (refusal == null) {
+                return plan;
+            }
+            if (refusal.code() == Refusal.Code.UNAVAILABLE || mayHaveSaved(plan, found.row())) {
+                throw refusal.inDoubt();
+            }
+            return Plan.refused(refusal);
+        }
+
+        /** An intent can commit though its reply is lost. It did not if the change that took its epoch is another. */
+        private boolean mayHaveSaved(Plan plan, Row row) {
+            Long epoch = intended.get(row.getId());
+            return epoch != null && (row.getEpoch() > epoch || (row.getEpoch() == epoch && plan.intent == null));
         }
     }
 
@@ -129,7 +159,7 @@ final class SensorWriter {
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
-        this.precedence = writer.precedence();
+        this.tickets = writer.tickets();
     }
 
     static Refusal beingDeleted(String what, String name) {
@@ -138,38 +168,55 @@ final class SensorWriter {
 
     /** Saves sensors with distinct ids, but those that cannot be laid over what is registered. */
     CompletableFuture<List<Outcome>> put(List<SensorWrite> sensors, Patience patience) {
+        Call call = new Call(patience);
         return patience.untilAll(
                 sensors,
                 CONTENDED,
-                open -> resolve(open, patience).thenCompose(found -> tryAll(found, plans(open, found), patience)));
+                open -> resolve(open, patience).thenCompose(found -> tryAll(found, plans(open, found), call)));
     }
 
     CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, Patience patience) {
+        Call call = new Call(patience);
         return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
                 .thenCompose(found -> {
                     Registered old = found.getFirst().sensor();
                     if (old == null) {
-                        throw Resolver.noSuchSensor(id);
+                        throw call.intended.isEmpty()
+                                ? Resolver.noSuchSensor(id)
+                                : Resolver.noSuchSensor(id).inDoubt();
                     }
-                    return tryAll(found, plans(List.of(change.apply(old.sensor())), found), patience)
+                    return tryAll(found, plans(List.of(change.apply(old.sensor())), found), call)
                             .thenApply(done -> done.getFirst()
                                     .orElseThrow(() -> Patience.notYet(CONTENDED))
                                     .savedOrThrow());
                 }));
     }
 
-    /** Saves those of a backup's sensors that are not registered. */
+    /** Saves those of a backup's sensors that are not registered, and that no later write has removed. */
     CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
+        Call call = new Call(patience);
         return patience.untilAll(
-                sensors,
-                CONTENDED,
-                open -> resolve(open.stream().<SensorWrite>map(BackedUp::sensor).toList(), patience)
-                        .thenCompose(found -> tryAll(
-                                found,
-                                IntStream.range(0, open.size())
-                                        .mapToObj(i -> plan(open.get(i), found.get(i), seqFloor))
-                                        .toList(),
-                                patience)));
+                        sensors,
+                        CONTENDED,
+                        open -> resolve(
+                                        open.stream()
+                                                .<SensorWrite>map(BackedUp::sensor)
+                                                .toList(),
+                                        patience)
+                                .thenCompose(found -> tryAll(
+                                        found,
+                                        IntStream.range(0, open.size())
+                                                .mapToObj(i -> plan(open.get(i), found.get(i), seqFloor))
+                                                .toList(),
+                                        call)))
+                .thenApply(outcomes -> outcomes.stream()
+                        .map(outcome -> isOvertaken(outcome) ? Outcome.of(new Saved(Change.UNCHANGED, 0)) : outcome)
+                        .toList());
+    }
+
+    private static boolean isOvertaken(Outcome outcome) {
+        return outcome.refusal() != null
+                && Ticket.HEADER.equals(outcome.refusal().parameter());
     }
 
     /** What {@link #put} would do. */
@@ -181,59 +228,64 @@ final class SensorWriter {
 
     /** Removes a sensor, and says whether it was registered at some time during the call. */
     CompletableFuture<Boolean> remove(String id, Patience patience) {
+        Call call = new Call(patience);
         AtomicBoolean existed = new AtomicBoolean();
         return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
                 .thenCompose(all -> {
                     Found found = all.getFirst();
                     existed.compareAndSet(false, found.sensor() != null);
-                    // Even an id that was never registered gets a row, to keep an earlier write out.
-                    HeapRoom room = found.row().getEpoch() == 0 ? HeapRoom.PASSING : HeapRoom.NONE;
-                    Plan plan = Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, room);
-                    return tryAll(all, List.of(plan), patience).thenApply(done -> {
-                        if (done.getFirst().isEmpty()) {
-                            throw Patience.notYet(CONTENDED);
-                        }
+                    Plan plan =
+                            Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE);
+                    return tryAll(all, List.of(plan), call).thenApply(done -> {
+                        var _ = done.getFirst()
+                                .orElseThrow(() -> Patience.notYet(CONTENDED))
+                                .savedOrThrow();
                         return existed.get();
                     });
                 }));
     }
 
-    /** Records a write that goes to each row's shard without an intent. Gives the ids of the rows that had changed first. */
-    CompletableFuture<Set<String>> stamp(List<Found> found, Patience patience) {
-        return standing(found, patience).thenCompose(standing -> {
-            found.forEach(one -> standing.requireNoLaterWrite(one.row()));
-            return carryOut(found.stream().map(Found::row).toList(), standing, patience);
-        });
+    /**
+     * Records a write that goes to each row's shard without an intent. Gives no result for a row that had changed first,
+     * and a refusal for one that a later write has.
+     */
+    CompletableFuture<List<Optional<Outcome>>> stamp(List<Found> found, Patience patience) {
+        return tryAll(
+                found,
+                found.stream().map(one -> Plan.of(one, null, HeapRoom.NONE)).toList(),
+                new Call(patience));
     }
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
-    private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Patience patience) {
-        return standing(found, patience).thenCompose(standing -> tryAll(found, plans, standing, patience));
+    private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
+        return tickets.admit(call.patience)
+                .thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
     }
 
+    /** The token is judged by the current map, and replacing it fences all that are older. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(
-            List<Found> found, List<Plan> plans, Standing standing, Patience patience) {
-        Topology topology = standing.topology;
+            List<Found> found, List<Plan> plans, Admission admission, Call call) {
+        Topology topology = admission.topology();
+        Patience patience = call.patience;
+        patience.arrival().requireToken(topology.operatorTokenHash());
         List<Row> writes = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
-            Plan plan = plans.get(i).in(topology).leaving(found.get(i).sensor(), topology);
-            Row row = found.get(i).row();
+            Plan plan = call.judge(plans.get(i).in(topology), found.get(i), admission)
+                    .leaving(found.get(i).sensor(), topology);
             outcomes.add(plan.outcomeIn(topology));
             plan.room.require(topology);
             if (plan.isTaken()) {
-                standing.requireNoLaterWrite(row);
-                writes.add(
-                        plan.intent == null
-                                ? row
-                                : row.toBuilder().setIntent(plan.intent).build());
+                Row.Builder row = found.get(i).row().toBuilder();
+                row.setKeepsLastWrite(admission.order().keepsTicketOf(admission.counted(row.getLastWrite())));
+                writes.add((plan.intent == null ? row : row.setIntent(plan.intent)).build());
             }
         }
         boolean adds = writes.stream()
                 .anyMatch(row -> !row.hasHome() && row.getIntent().hasTarget());
         return (adds ? BackupMark.clear(map, topology, patience) : Futures.done())
                 .thenCompose(_ -> shareGateways(writes, topology, patience))
-                .thenCompose(_ -> carryOut(writes, standing, patience))
+                .thenCompose(_ -> carryOut(writes, admission, call))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
                                 .filter(_ ->
@@ -254,34 +306,18 @@ final class SensorWriter {
                 : map.edit(patience, seen -> SharedGateways.handingTo(gateways, seen));
     }
 
-    private CompletableFuture<Standing> standing(List<Found> found, Patience patience) {
-        List<WriteStamp> stamps =
-                found.stream().map(one -> one.row().getLastWrite()).toList();
-        return precedence
-                .order(patience.arrival(), stamps)
-                .thenCompose(order ->
-                        mapFor(patience).thenApplyAsync(topology -> new Standing(topology, order), background));
-    }
-
-    /** The map that a write goes by. A token is judged by the current one, and replacing it fences all that are older. */
-    private CompletableFuture<Topology> mapFor(Patience patience) {
-        if (!patience.arrival().needsToken()) {
-            return CompletableFuture.completedFuture(map.topology());
-        }
-        return map.refresh().thenApply(topology -> {
-            patience.arrival().requireToken(topology.operatorTokenHash());
-            return topology;
-        });
-    }
-
     /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */
-    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Standing standing, Patience patience) {
-        Topology topology = standing.topology;
+    private CompletableFuture<Set<String>> carryOut(List<Row> rows, Admission admission, Call call) {
+        Topology topology = admission.topology();
+        Patience patience = call.patience;
         Handover.requireNoRecovery(topology);
         patience.requireStillWanted();
-        WriteStamp stamp = precedence.stampOf(patience.arrival());
-        List<Row> asked = rows.stream().map(standing::asAsked).toList();
-        return directory.intend(asked, stamp, topology, patience).thenCompose(applied -> {
+        patience.arrival().noteSent();
+        rows.stream()
+                .filter(Row::hasIntent)
+                .forEach(row -> call.intended.putIfAbsent(row.getId(), leapt(row.getEpoch(), topology) + 1));
+        WriteStamp stamp = admission.order().stamp();
+        return directory.intend(rows, stamp, topology, patience).thenCompose(applied -> {
             List<Row> intents = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {
@@ -290,6 +326,11 @@ final class SensorWriter {
                 } else if (rows.get(i).hasIntent()) {
                     intents.add(rows.get(i).toBuilder()
                             .setEpoch(leapt(rows.get(i).getEpoch(), topology))
+                            .setLastWrite(
+                                    rows.get(i).getKeepsLastWrite()
+                                            ? rows.get(i).getLastWrite()
+                                            : stamp)
+                            .clearKeepsLastWrite()
                             .build());
                 }
             }

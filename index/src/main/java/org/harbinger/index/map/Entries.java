@@ -26,6 +26,7 @@ public final class Entries {
             case KIND -> "kind/" + entry.getKind().getName();
             case KEY -> "key/" + entry.getKey().getName();
             case LAST_WRITE -> "write/" + entry.getLastWrite().getThing();
+            case TICKETS -> "tickets";
             case VALUE_NOT_SET -> throw new IllegalArgumentException("a map entry from a later version of Harbinger");
         };
     }

@@ -49,6 +49,7 @@ public final class MapCache {
     private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
     private final AtomicInteger timesForgotten = new AtomicInteger();
     private volatile Topology topology;
+    private volatile long ledSinceNanos;
     /** Whether a save is planned or under way; owned by the loop. */
     private boolean saving;
 
@@ -95,7 +96,14 @@ public final class MapCache {
 
     /** The machine of this server's replica of the map. What it applies is committed, so it feeds this copy. */
     public StateMachine newMachine() {
-        return new MapMachine(applied -> adopt(applied.since(topology.version())));
+        return new MapMachine(
+                applied -> adopt(applied.since(topology.version())),
+                () -> ledSinceNanos = host.clock().monotonicNanos());
+    }
+
+    /** When this server last became the map's leader. */
+    long ledSinceNanos() {
+        return ledSinceNanos;
     }
 
     /**

@@ -22,10 +22,12 @@ final class MapMachine implements StateMachine {
     private static final long RECOVERY_LEAP = 1L << 32;
 
     private final Consumer<Topology> onChange;
+    private final Runnable onLead;
     private Topology topology = Topology.EMPTY;
 
-    MapMachine(Consumer<Topology> onChange) {
+    MapMachine(Consumer<Topology> onChange, Runnable onLead) {
         this.onChange = onChange;
+        this.onLead = onLead;
     }
 
     Topology topology() {
@@ -52,6 +54,13 @@ final class MapMachine implements StateMachine {
                 .setVersion(topology.version())
                 .build()
                 .toByteString();
+    }
+
+    @Override
+    public void leadershipChanged(boolean leading) {
+        if (leading) {
+            onLead.run();
+        }
     }
 
     @Override

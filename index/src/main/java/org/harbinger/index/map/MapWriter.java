@@ -5,18 +5,28 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.Ticket;
+import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.LastWrite;
 import org.harbinger.index.map.wire.WriteStamp;
 
 /**
- * Makes the operator's writes to the map. Each commits only while its token is in force, and takes its place in the
- * {@link Precedence} of the things that it is for, whether or not it changes them. Thread-safe.
+ * Makes the operator's writes to the map. Each commits only while its token is in force, and leaves its
+ * {@link WriteOrder} on the things that it is for, whether or not it changes them. Thread-safe.
  */
-public record MapWriter(MapCache map, Precedence precedence) {
+public record MapWriter(MapCache map, Tickets tickets) {
     /** The thing whose write replaces the operator's token. */
     public static final String TOKEN = "the operator's token";
+
+    public static final String SETTINGS = "the settings";
+
+    /** The thing whose write ends every lower ticket. */
+    public static final String RESTORE_START = "the start of a restore";
 
     /**
      * One write.
@@ -40,6 +50,10 @@ public record MapWriter(MapCache map, Precedence precedence) {
         return "gateway " + id;
     }
 
+    public static String key(String name) {
+        return "key " + name;
+    }
+
     /** As {@link #edit(Patience, Function)}, for one thing. */
     public CompletableFuture<Topology> edit(
             Patience patience, String thing, Function<Topology, Collection<Entry>> change) {
@@ -48,32 +62,59 @@ public record MapWriter(MapCache map, Precedence precedence) {
 
     /** Makes the write that {@code change} derives from the current map, perhaps after several tries. Gives the map with it. */
     public CompletableFuture<Topology> edit(Patience patience, Function<Topology, Edit> change) {
-        return patience.retry(() -> map.refresh().thenCompose(seen -> {
+        RequestArrival arrival = patience.arrival();
+        return patience.retry(() -> tickets.admit(patience).thenCompose(admission -> {
+            Topology seen = admission.topology();
             Edit edit = change.apply(seen);
             if (!edit.setsTokenOf(seen)) {
-                patience.arrival().requireToken(seen.operatorTokenHash());
+                arrival.requireToken(seen.operatorTokenHash());
             }
-            return precedence
-                    .order(
-                            patience.arrival(),
-                            edit.things.stream().map(seen::lastWrite).toList())
-                    .thenCompose(order -> map.write(seen, entries(seen, edit, order, patience)));
+            edit.things.forEach(thing -> requireItsTurn(thing, admission, arrival));
+            patience.requireStillWanted();
+            arrival.noteSent();
+            return map.write(seen, entries(edit, admission));
         }));
     }
 
-    private List<Entry> entries(Topology seen, Edit edit, Precedence.Order order, Patience patience) {
-        patience.requireStillWanted();
-        WriteStamp own = precedence.stampOf(patience.arrival());
+    /** Whether an earlier try with the request's own ticket made the last write to {@code thing}. */
+    public static boolean isRetry(RequestArrival arrival, String thing, Topology seen) {
+        String ticket = arrival.terms().ticket();
+        return ticket != null
+                && WriteOrder.of(
+                                Ticket.parse(ticket, seen.clusterId()),
+                                arrival.terms().mark())
+                        .repeats(seen.lastWrite(thing));
+    }
+
+    /** Refuses a write that a later one has overtaken, or whose precondition is false. */
+    private static void requireItsTurn(String thing, Tickets.Admission admission, RequestArrival arrival) {
+        WriteOrder order = admission.order();
+        WriteStamp last = admission.topology().lastWrite(thing);
+        Precondition precondition = arrival.terms().precondition();
+        Refusal refusal = null;
+        if (order.isOvertakenBy(last)) {
+            refusal = order.overtaken(thing, last);
+        } else if (thing.equals(precondition.thing()) && !order.repeats(last)) {
+            refusal = precondition.refusalAt(EntityTags.of(thing, admission.topology()));
+        }
+        if (refusal != null) {
+            // Tickets never fall, so a lower one of another writer shows that no try of this write was saved.
+            boolean mayBeSaved =
+                    arrival.hasSent() && (last.getTicket() >= order.ticket() || last.getMark() == order.mark());
+            throw mayBeSaved ? refusal.inDoubt() : refusal;
+        }
+    }
+
+    private static List<Entry> entries(Edit edit, Tickets.Admission admission) {
+        WriteOrder order = admission.order();
         List<Entry> entries = new ArrayList<>(edit.entries);
         for (String thing : edit.things) {
-            WriteStamp last = seen.lastWrite(thing);
-            if (order.later().contains(last)) {
-                throw Precedence.overtaken(thing);
-            }
+            long highest = Math.max(
+                    order.ticket(), admission.topology().lastWrite(thing).getTicket());
             entries.add(Entry.newBuilder()
                     .setLastWrite(LastWrite.newBuilder()
                             .setThing(thing)
-                            .setStamp(order.kept().contains(last) ? last : own))
+                            .setStamp(order.stamp().toBuilder().setTicket(highest)))
                     .build());
         }
         if (!entries.isEmpty() && !edit.things.contains(TOKEN)) {

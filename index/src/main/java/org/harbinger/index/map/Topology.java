@@ -21,6 +21,7 @@ import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.Entry.ValueCase;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.map.wire.TicketRange;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
 
@@ -284,6 +285,11 @@ public final class Topology {
         return entries.getOrDefault("write/" + thing, Entry.getDefaultInstance())
                 .getLastWrite()
                 .getStamp();
+    }
+
+    /** The ticket numbers that were reserved last. No higher one has been issued. */
+    public TicketRange tickets() {
+        return entries.getOrDefault("tickets", Entry.getDefaultInstance()).getTickets();
     }
 
     /** Whether this map has ever held {@code id}, even if the group has been deleted since. */

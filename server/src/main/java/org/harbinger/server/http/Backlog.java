@@ -2,14 +2,12 @@ package org.harbinger.server.http;
 
 import io.netty.channel.Channel;
 import io.netty.channel.RecvByteBufAllocator;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.harbinger.index.calls.Pipeline;
-import org.jspecify.annotations.Nullable;
 
 /** Stops and resumes the reading of one HTTP/1 connection, and knows how old what it left in the socket may be. On its loop. */
 final class Backlog {
-    /** Null until reading first stops. */
-    private @Nullable Pipeline pipeline;
+    private final int connection = ThreadLocalRandom.current().nextInt();
 
     private boolean mayExist;
     private long sinceNanos;
@@ -18,13 +16,12 @@ final class Backlog {
     /** For what is being read now. */
     Receipt receipt() {
         long nowNanos = System.nanoTime();
-        return new Receipt(nowNanos, mayExist ? sinceNanos : nowNanos, pipeline);
+        return new Receipt(nowNanos, mayExist ? sinceNanos : nowNanos, connection);
     }
 
     void stopReading(Channel channel) {
         reads++;
         channel.config().setAutoRead(false);
-        pipeline = pipeline == null ? new Pipeline() : pipeline;
         if (!mayExist) {
             mayExist = true;
             sinceNanos = System.nanoTime();

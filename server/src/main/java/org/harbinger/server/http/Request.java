@@ -8,6 +8,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.zip.Checksum;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Loop;
 import org.harbinger.wire.Fields;
@@ -129,6 +130,11 @@ public final class Request {
 
     void append(byte[] bodyPart) {
         bodyParts.add(bodyPart);
+    }
+
+    /** Adds the body to a checksum. Call it before {@link #body}. */
+    public void addBodyTo(Checksum checksum) {
+        bodyParts.forEach(checksum::update);
     }
 
     /** Call it, or {@link #fields}, once: the request lets go of its body. */

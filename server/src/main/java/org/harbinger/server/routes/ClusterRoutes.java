@@ -50,6 +50,7 @@ public final class ClusterRoutes {
                 Route.of("PATCH /v1/settings", OPERATOR, this::changeSettings),
                 Route.of("PATCH /v1/servers/{name}", OPERATOR, this::drain),
                 Route.of("DELETE /v1/servers/{name}", OPERATOR, this::removeServer),
+                TicketRoute.of(node.registry()),
                 Route.of("POST /v1/splits", OPERATOR, this::split),
                 new RecoveryRoute(node).route());
         return Stream.concat(own.stream(), new RestoreRoutes(admin).routes().stream())

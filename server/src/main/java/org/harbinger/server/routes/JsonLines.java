@@ -6,9 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.directory.Registry;
@@ -139,26 +137,10 @@ final class JsonLines<T> {
                 }
             }
             if (!batch.isEmpty()) {
-                outcome.add(save(request, () -> write.apply(batch)), rows::getInt);
+                outcome.add(request.write(() -> write.apply(batch)), rows::getInt);
             }
         }
         return outcome.reply(body.length + 4L * Integer.BYTES * starts.size());
-    }
-
-    /** The token was good when the request began, and a 401 would say that nothing has changed. */
-    private static Registry.BulkResult save(Request request, Supplier<CompletableFuture<Registry.BulkResult>> batch) {
-        try {
-            return request.write(batch);
-        } catch (Refusal | CompletionException failure) {
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            if (cause instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAUTHORIZED) {
-                throw new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        "the operator's token was replaced meanwhile, and some rows may have been saved;"
-                                + " repeat it with the new one");
-            }
-            throw failure;
-        }
     }
 
     /**

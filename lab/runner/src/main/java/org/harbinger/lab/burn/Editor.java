@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes to a few sensors again and again, changing any of their fields, and reads each back before and after. It also holds
  * their contacts to the budget and the pause that were last saved. The scenario's own events leave these sensors alone.
+ * Before most writes it gives up another to the same sensor, which a proxy holds and delivers afterwards.
  */
 final class Editor {
     private static final int SENSORS = 12;
@@ -57,6 +58,7 @@ final class Editor {
     private final Replay replay;
     private final ClusterUnderTest cluster;
     private final RandomGenerator random;
+    private final HoldingProxy proxy;
     private final Map<Integer, Subject> subjects = new LinkedHashMap<>();
     private final List<Write> writes = new ArrayList<>();
     private final List<String> overdrafts = new ArrayList<>();
@@ -67,6 +69,7 @@ final class Editor {
         this.replay = replay;
         this.cluster = replay.client();
         this.random = random;
+        this.proxy = new HoldingProxy(replay, random);
         for (int number : BusySensors.besideEvents(world, SENSORS)) {
             subjects.put(number, new Subject(world, number));
         }
@@ -77,7 +80,7 @@ final class Editor {
         Subject subject = List.copyOf(subjects.values()).get(random.nextInt(subjects.size()));
         subject.work = subject.work
                 .thenCompose(_ -> readBack(subject))
-                .thenCompose(_ -> change(subject))
+                .thenCompose(_ -> proxy.holdDuring(subject.fields, () -> change(subject)))
                 .thenCompose(_ -> readBack(subject));
     }
 
@@ -135,6 +138,11 @@ final class Editor {
             overdrafts.add("budget: contacts at " + recent + " followed the "
                     + (subject.registered ? "saving of " : "removal of ") + saved);
         }
+    }
+
+    /** The held writes that were saved over later ones. */
+    List<String> lateWrites() {
+        return proxy.saved();
     }
 
     /** The first few contacts that a saved write forbade. */

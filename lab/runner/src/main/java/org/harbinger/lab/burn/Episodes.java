@@ -43,10 +43,6 @@ final class Episodes {
         if (plan.has(FaultKind.HANG_UPS)) {
             hangUps.onWrites();
         }
-        if (plan.has(FaultKind.DISASTER)) {
-            // Otherwise a cluster whose map is gone would acknowledge writes, and then be given up.
-            replay.client().carryToken();
-        }
         fleet.noteCreation();
         plan.episodes().forEach(this::schedule);
     }

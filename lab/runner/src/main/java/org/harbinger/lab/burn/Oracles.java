@@ -76,6 +76,7 @@ final class Oracles implements AutoCloseable {
         return Stream.of(
                         pace.overdrafts(),
                         editor.overdrafts(),
+                        editor.lateWrites(),
                         replicas.differences(),
                         clocks.errors(),
                         log.surprises())

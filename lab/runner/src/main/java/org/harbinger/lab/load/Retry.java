@@ -4,8 +4,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.calls.Ticket;
 
-/** Repeats an operator's call while the cluster is unavailable, as the operator would. */
+/** Repeats an operator's call while the cluster is unavailable or its ticket is refused, as the operator would. */
 public final class Retry {
     private static final long PAUSE_NANOS = 250_000_000L;
 
@@ -40,6 +41,8 @@ public final class Retry {
     private static boolean isPassing(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         return cause instanceof Refusal refusal
-                && (refusal.code() == Refusal.Code.UNAVAILABLE || refusal.code() == Refusal.Code.OVER_QUOTA);
+                && (refusal.code() == Refusal.Code.UNAVAILABLE
+                        || refusal.code() == Refusal.Code.OVER_QUOTA
+                        || Ticket.HEADER.equals(refusal.parameter()));
     }
 }

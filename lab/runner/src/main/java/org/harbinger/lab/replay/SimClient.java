@@ -16,6 +16,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.lab.load.ClusterUnderTest;
@@ -44,7 +45,6 @@ public final class SimClient implements ClusterUnderTest {
     private final RandomGenerator random;
     private Consumer<String> troubles = _ -> {};
     private UnaryOperator<Duration> writeTimeouts = UnaryOperator.identity();
-    private boolean carriesToken;
     private int writesUnderWay;
     private long lastWriteEndedNanos;
 
@@ -62,11 +62,6 @@ public final class SimClient implements ClusterUnderTest {
     /** Has each write of sensors or models hang up after what {@code change} makes of the usual timeout. */
     public void setWriteTimeouts(UnaryOperator<Duration> change) {
         writeTimeouts = change;
-    }
-
-    /** Has the operator's calls checked against the map from now on, as they are over HTTP. No write is then saved without it. */
-    public void carryToken() {
-        carriesToken = true;
     }
 
     /** For how long no write of sensors or models has been under way. */
@@ -161,23 +156,38 @@ public final class SimClient implements ClusterUnderTest {
 
     /** One try at an operator's call. */
     public <T> CompletableFuture<T> call(Function<IndexNode, CompletableFuture<T>> request) {
-        return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> serve(request, life.node()));
+        return anyServer().call(OPERATOR_TIMEOUT, (life, _) -> serve(request, life.node(), RequestArrival.Terms.NONE));
     }
 
+    /** The ticket of a write that is to be sent with {@link #send}. */
+    public CompletableFuture<String> takeTicket() {
+        return call(node -> node.registry().tickets(1)).thenApply(List::getFirst);
+    }
+
+    /** One try at a write that has its ticket. */
+    public <T> CompletableFuture<T> send(String ticket, Function<IndexNode, CompletableFuture<T>> request) {
+        RequestArrival.Terms terms = new RequestArrival.Terms(ticket, 1, Precondition.NONE);
+        return anyServer().call(writeTimeouts.apply(OPERATOR_TIMEOUT), (life, _) -> serve(request, life.node(), terms));
+    }
+
+    /** Most writes carry a ticket, as the Java client's do. The others are like those of a plain HTTP client. */
     private <T> CompletableFuture<T> write(Function<IndexNode, CompletableFuture<T>> request) {
         writesUnderWay++;
-        return anyServer()
-                .call(writeTimeouts.apply(OPERATOR_TIMEOUT), (life, _) -> serve(request, life.node()))
-                .whenComplete((_, _) -> {
-                    writesUnderWay--;
-                    lastWriteEndedNanos = rig.simulation().nowNanos();
-                });
+        CompletableFuture<T> write = random.nextInt(4) > 0
+                ? takeTicket().thenCompose(ticket -> send(ticket, request))
+                : anyServer()
+                        .call(
+                                writeTimeouts.apply(OPERATOR_TIMEOUT),
+                                (life, _) -> serve(request, life.node(), RequestArrival.Terms.NONE));
+        return write.whenComplete((_, _) -> {
+            writesUnderWay--;
+            lastWriteEndedNanos = rig.simulation().nowNanos();
+        });
     }
 
-    private <T> CompletableFuture<T> serve(Function<IndexNode, CompletableFuture<T>> request, IndexNode node) {
-        return carriesToken
-                ? new RequestArrival(node.clock(), 0, 0, _ -> {}).during(() -> request.apply(node))
-                : request.apply(node);
+    private static <T> CompletableFuture<T> serve(
+            Function<IndexNode, CompletableFuture<T>> request, IndexNode node, RequestArrival.Terms terms) {
+        return new RequestArrival(node.clock(), 0, null, terms).during(() -> request.apply(node));
     }
 
     public SimServer anyServer() {

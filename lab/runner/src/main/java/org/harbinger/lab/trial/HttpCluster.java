@@ -16,6 +16,7 @@ import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
@@ -226,8 +227,8 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
 
     private static void requireAllTaken(BulkReport report) {
         if (!report.refused().isEmpty()) {
-            throw new IllegalStateException(
-                    "the cluster refused a row: " + report.refused().getFirst());
+            BulkReport.RefusedLine first = report.refused().getFirst();
+            throw new Refusal(Refusal.Code.INVALID, first.parameter(), "the cluster refused a row: " + first);
         }
     }
 }

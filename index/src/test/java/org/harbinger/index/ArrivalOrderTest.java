@@ -13,6 +13,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.sim.Machine;
@@ -21,8 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writes that wait on a server, with nobody hanging up. */
-class PrecedenceTest {
+/** Writes without tickets that wait on a server, with nobody hanging up. */
+class ArrivalOrderTest {
     private static final Sensor DOCK = Sensor.of("dock", TestCluster.KIND, "north", 51.5, -0.12);
 
     private final TestCluster cluster = new TestCluster(1, 5);
@@ -59,7 +60,7 @@ class PrecedenceTest {
         List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
         for (String server : List.of("s4", "s4", lastServer)) {
             IndexNode node = cluster.node(server);
-            RequestArrival arrival = new RequestArrival(cluster.clock(server), 0, 0, null);
+            RequestArrival arrival = new RequestArrival(cluster.clock(server), 0, null, Terms.NONE);
             int number = writes.size() + 1;
             writes.add(() -> arrival.during(() -> toTheMap
                     ? node.admin().putKey(new ApiKey("app", "secret", number))
@@ -68,7 +69,7 @@ class PrecedenceTest {
         }
 
         cluster.await(writes.get(2).get());
-        cluster.await(writes.get(1).get());
+        cluster.await(writes.get(1).get().handle((_, _) -> 0));
 
         assertThat(cluster.refusal(writes.get(0).get())).hasMessageContaining("arrived later");
     }
@@ -169,7 +170,7 @@ class PrecedenceTest {
         IndexNode node = cluster.node("s4");
         List<CompletableFuture<?>> writes = new ArrayList<>();
         for (Sensor sensor : List.of(DOCK, DOCK.withReports(true))) {
-            writes.add(new RequestArrival(node.clock(), 0, 600_000_000, null)
+            writes.add(new RequestArrival(node.clock(), 600_000_000, null, Terms.NONE)
                     .during(() -> node.registry().put(sensor)));
         }
         cluster.runSeconds(5);
@@ -198,7 +199,7 @@ class PrecedenceTest {
             slow.pauseAtNextSend();
             cluster.runSeconds(1);
 
-            cluster.await(new RequestArrival(woken.clock(), 0, 2_000_000_000, null)
+            cluster.await(new RequestArrival(woken.clock(), 2_000_000_000, null, Terms.NONE)
                     .during(remove)
                     .exceptionallyCompose(_ -> remove.get()));
             slow.resume();
@@ -216,7 +217,7 @@ class PrecedenceTest {
         List<CompletableFuture<?>> writes = new ArrayList<>();
         for (int n = 0; n < 1_000; n++) {
             String id = "d" + n;
-            writes.add(new RequestArrival(node.clock(), 0, 1_000_000, null)
+            writes.add(new RequestArrival(node.clock(), 1_000_000, null, Terms.NONE)
                     .during(() -> node.registry().delete(id)));
         }
         writes.forEach(cluster::await);
@@ -224,7 +225,7 @@ class PrecedenceTest {
 
         for (int n = 900; n < 1_000; n++) {
             String id = "d" + n;
-            CompletableFuture<Boolean> later = new RequestArrival(node.clock(), 50_000_000, 50_000_000, null)
+            CompletableFuture<Boolean> later = new RequestArrival(node.clock(), 50_000_000, null, Terms.NONE)
                     .during(() -> node.registry().delete(id));
             assertThat(cluster.await(later)).isFalse();
         }
@@ -237,11 +238,15 @@ class PrecedenceTest {
     }
 
     private <T> T withToken(String given, Supplier<T> calls) {
-        RequestArrival arrival = new RequestArrival(cluster.node("s4").clock(), 0, 0, hash -> {
-            if (!hash.equals(given)) {
-                throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
-            }
-        });
+        RequestArrival arrival = new RequestArrival(
+                cluster.node("s4").clock(),
+                0,
+                hash -> {
+                    if (!hash.equals(given)) {
+                        throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
+                    }
+                },
+                Terms.NONE);
         return arrival.during(calls);
     }
 }

@@ -1,0 +1,141 @@
+package org.harbinger.index.map;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.Ticket;
+import org.harbinger.index.calls.WriteOrder;
+import org.harbinger.index.map.wire.TicketRange;
+import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets tickets for clients, and gives each write its {@link WriteOrder}. Thread-safe.
+ *
+ * <p>A request without a ticket is given one here. That may be long after it arrived, so the ticket alone would let it
+ * undo a write that came in between. But ticket numbers count the issuer's microseconds, so the wait can be taken off:
+ * that gives the highest ticket that the request may follow. No two servers' clocks are compared. If the issuer changed
+ * during the wait, the former one's numbers are counted on from when this server learnt of its range.
+ */
+public final class Tickets {
+    /** The most for one call. */
+    public static final int MAX_COUNT = 1_000;
+
+    /** Two monotonic clocks may differ in speed by this much. */
+    static final int DRIFT_ONE_IN = 500;
+
+    /** A write's order, and a map that was current after its rows were read, in which its ticket is good. */
+    public record Admission(WriteOrder order, Topology topology) {
+        /** What counts of a stored stamp. A ticket that this map never reserved is of a history that a recovery gave up. */
+        public WriteStamp counted(WriteStamp stored) {
+            return stored.getTicket() < topology.tickets().getTo() ? stored : WriteStamp.getDefaultInstance();
+        }
+    }
+
+    /** A range, and a time by which its issuer's numbers had reached what it says. */
+    private record Sample(TicketRange range, long nanos) {}
+
+    private final Clock clock;
+    private final MapCache map;
+    private final TicketCalls calls;
+    private volatile Sample cached;
+
+    public Tickets(Clock clock, Rpc rpc, Replicas replicas, MapCache map) {
+        this.clock = clock;
+        this.map = map;
+        this.calls = new TicketCalls(rpc, replicas, map, new TicketIssuer(clock, map));
+        this.cached = new Sample(map.topology().tickets(), clock.monotonicNanos());
+        map.listen(_ -> {
+            TicketRange range = map.topology().tickets();
+            if (!range.equals(cached.range)) {
+                cached = new Sample(range, clock.monotonicNanos());
+            }
+        });
+    }
+
+    /** Tickets for a client, in rising order. */
+    public CompletableFuture<List<String>> issue(int count, Patience patience) {
+        Refusal.require(count >= 1 && count <= MAX_COUNT, "count", "must be from 1 to " + MAX_COUNT);
+        return patience.retry(() -> calls.issue(count))
+                .thenApply(issued -> LongStream.range(issued.getFirst(), issued.getFirst() + count)
+                        .mapToObj(number -> new Ticket(issued.getEpoch(), number).text(issued.getClusterId()))
+                        .toList());
+    }
+
+    /** Asks for the ticket of a request that has none. Call it before reading anything, which may take long. */
+    public void prepare(Patience patience) {
+        if (patience.arrival().terms().ticket() == null) {
+            var _ = patience.arrival().order(last -> orderOnArrival(patience, last));
+        }
+    }
+
+    /** Reads the map, and finds the request's order in it. The caller judges the token, and repeats this if it fails. */
+    public CompletableFuture<Admission> admit(Patience patience) {
+        RequestArrival arrival = patience.arrival();
+        String carried = arrival.terms().ticket();
+        if (carried != null) {
+            return map.refresh().thenApply(topology -> new Admission(orderOf(carried, arrival, topology), topology));
+        }
+        return arrival.order(last -> orderOnArrival(patience, last)).thenCombine(map.refresh(), (order, topology) -> {
+            if (order.epoch() != topology.epoch()) {
+                throw Patience.notYet("a forced recovery has begun");
+            }
+            return new Admission(order, topology);
+        });
+    }
+
+    private WriteOrder orderOf(String text, RequestArrival arrival, Topology topology) {
+        Ticket ticket = Ticket.parse(text, topology.clusterId());
+        boolean recovered = ticket.epoch() != topology.epoch();
+        if (recovered
+                || ticket.number() < topology.lastWrite(MapWriter.RESTORE_START).getTicket()) {
+            Refusal expired = new Refusal(
+                    Refusal.Code.CONFLICT,
+                    Ticket.HEADER,
+                    "this write's ticket is from before a " + (recovered ? "forced recovery" : "restore")
+                            + "; make it again, with a new ticket, if it is still wanted");
+            throw arrival.hasSent() ? expired.inDoubt() : expired;
+        }
+        if (ticket.number() <= 0 || ticket.number() >= topology.tickets().getTo()) {
+            throw Ticket.neverIssued();
+        }
+        return WriteOrder.of(ticket, arrival.terms().mark());
+    }
+
+    /** Keeps the {@code last} order, unless it failed or a recovery has ended its ticket. */
+    private CompletableFuture<WriteOrder> orderOnArrival(
+            Patience patience, @Nullable CompletableFuture<WriteOrder> last) {
+        RequestArrival arrival = patience.arrival();
+        WriteOrder old = last != null && last.state() == Future.State.SUCCESS ? last.resultNow() : null;
+        if (last != null
+                && (!last.isDone()
+                        || (old != null && old.epoch() == map.topology().epoch()))) {
+            return last;
+        }
+        long former = old == null ? mayFollow(arrival, cached) : old.mayFollow();
+        return patience.retry(() -> calls.issue(1)).thenApply(issued -> {
+            long ticket = issued.getFirst();
+            Sample fresh = new Sample(issued.getRange(), clock.monotonicNanos());
+            long mayFollow = Math.max(mayFollow(arrival, fresh), Math.min(former, ticket));
+            int mark = old == null ? arrival.terms().mark() : old.mark();
+            return new WriteOrder(
+                    issued.getEpoch(), ticket, mark == 0 ? Long.hashCode(ticket) : mark, mayFollow, false);
+        });
+    }
+
+    /** The highest ticket that, by this sample, was issued before the request had been here for the simultaneous time. */
+    private long mayFollow(RequestArrival arrival, Sample sample) {
+        long sinceSampleMicros = TimeUnit.NANOSECONDS.toMicros(clock.monotonicNanos() - sample.nanos)
+                + TimeUnit.MILLISECONDS.toMicros(WriteOrder.SIMULTANEOUS_MILLIS - arrival.waitedMillis() - 1);
+        long number = sample.range.getReached() + sinceSampleMicros - Math.abs(sinceSampleMicros) / DRIFT_ONE_IN;
+        return number < sample.range.getFrom() ? 0 : Math.max(0, Math.min(number, sample.range.getTo() - 1));
+    }
+}
