@@ -1,0 +1,58 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.map.Topology;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A cluster grew from one server. The power fails just as the map is given to a new one, whose replica so far knows only that
+ * founder. The founder's disk is the only one that is lost.
+ */
+class BlankLearnerTest {
+    private final TestCluster cluster = new TestCluster(1, 1);
+
+    /** After a long cut the others have dropped the new replica, so they never tell it of the later members. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void shouldNeitherClaimThatDataIsLostNorForceTheMap(int cutOffSeconds) {
+        List<Sensor> sensors = cluster.register(20);
+        List.of("s1", "s2").forEach(cluster::start);
+        cluster.runSeconds(5);
+        cluster.settle();
+        cluster.start("s3");
+        cluster.await(cluster.node("s3").ready());
+        var _ = cluster.admin().drain("s2", true);
+        for (int step = 0; !hasMap("s3"); step++) {
+            assertThat(step).isLessThan(1_000_000);
+            cluster.sim.runFor(Duration.ofNanos(50_000));
+        }
+        cluster.sim.network().isolate(cluster.machine("s3"));
+        cluster.runSeconds(cutOffSeconds);
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s0").disk().wipe();
+        cluster.sim.network().heal();
+
+        MapWaits.startAfter(cluster, all, 40);
+
+        assertThat(cluster.node("s3").groups())
+                .as("the set-up")
+                .anyMatch(group ->
+                        group.id() == Topology.MAP_GROUP && group.status().incomplete());
+        IndexNode asked = cluster.node("s1");
+        MapWaits.assertWaitsFor(cluster.await(asked.admin().status()), "gone on from s0");
+        MapWaits.goOn(cluster, asked);
+        cluster.await(asked.admin().drain("s2", false));
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    private boolean hasMap(String server) {
+        return cluster.node(server).groups().stream().anyMatch(group -> group.id() == Topology.MAP_GROUP);
+    }
+}
