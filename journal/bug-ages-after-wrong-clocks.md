@@ -31,7 +31,7 @@ Both now take the agreed time. `WrongClockAtStartTest` failed before that for a 
 
 The first of these is a known issue. Burn seed 20900003 showed it again on 0816ab54: a lone server's clock went back 6.6 s while it was off, and 84 ages were then that much too young.
 The only safe rule left is to take the dates from all evidence at every start of a lone server, and after every power cut of a cluster. Each sensor would then be unchecked until it is read, after the commonest faults
-and with clocks that are right. That is worse than the bug, and was not built. `MisdatedEvidenceTest.shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAStop` is expected to fail.
+and with clocks that are right. That is worse than the bug, and was not built. It now needs [a reboot as well](#without-a-reboot).
 
 An uploaded model that ends in the future [is marked](bug-future-model-comes-due.md), and not dropped.
 
@@ -44,3 +44,24 @@ The tester also stepped three clocks back together, and the first server to lose
 
 **Cost.** A lone server whose clock is set back by 2 s, or that starts behind its last readings, has every sensor unchecked until it is read again, within its budget. The forecasts of each start again from its habits.
 Emptying 50,000 tracks took 175 ms of CPU. A leader scans its shard's dates once a second. After any leap of its wall clock a server gives fewer ages, for about 200 ms.
+
+## Without a reboot
+
+"The stored data and the clocks are the same as after a shorter stop" overlooked a clock. Linux's uptime outlasts a process and cannot be set, and the boot's id says whether two readings can be compared.
+The map's holders already used both to tell a restart from a long absence.
+
+**Fix.** Every 10 s, and at once after a leap ahead, a server saves its own time with the boot's id and uptime (`CarriedTime`). The next process in the same boot starts no earlier than that time plus the uptime since, less 0.1%.
+
+| Option, when the wall clock is behind that | Verdict |
+|---|---|
+| Drop the dates of all evidence, as when a lone server's clock steps back | Safe, but every sensor is then unchecked. In a cluster it needs a new kind of doubt, which must last until others have answered and must survive a second crash. |
+| **Carry on with the former time** | The restart becomes the case that is already handled: a step back under a running server. Ages stay true, others can confirm the new time, and after 15 minutes the wall clock wins. |
+
+**What the test found.** When the wall clock won after 15 minutes, an age fell by the 60 s of the step. A leader dropped dates after its time went back only if it had itself dated a reading, so inherited dates stayed.
+That could also happen after a change of leader. `DateWatch` now counts inherited dates as its own.
+
+**Cost.** A file of 28 bytes. A lone server that started with its clock ahead is no longer put right by a restart: that takes 15 minutes, or a reboot.
+
+**Left.** A clock that is set back across a reboot, or on a system other than Linux. `MisdatedEvidenceTest.shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAReboot` is expected to fail.
+
+**Tests.** `ClockAcrossRestartTest`, and the former expected failure. The older tests of a start with a clock that is behind now reboot the machine, since they would otherwise pass for this reason alone. So does the burn, half of the time.

@@ -122,7 +122,7 @@ class AuditTest {
         cluster.runSeconds(6);
         List<String> servers = cluster.running();
         for (String server : servers) {
-            cluster.machine(server).crash();
+            cluster.machine(server).losePower();
             cluster.machine(server).clock().jump(clockError);
         }
         servers.forEach(cluster::start);

@@ -184,12 +184,23 @@ class MisdatedEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a lone server cannot tell a clock that was set back from a shorter stop",
-            withExceptions = AssertionError.class)
     void shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAStop() {
         readOnce();
         cluster.machine("s0").crash();
+        cluster.runSeconds(120);
+        cluster.machine("s0").clock().jump(Duration.ofMinutes(-1));
+        MapWaits.startAfter(cluster, List.of("s0"), 0);
+
+        assertNoYoungerThan(120, cluster);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a reboot, a lone server cannot tell a clock that was set back from a shorter stop",
+            withExceptions = AssertionError.class)
+    void shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAReboot() {
+        readOnce();
+        cluster.machine("s0").losePower();
         cluster.runSeconds(120);
         restart(-60);
 
@@ -219,8 +230,9 @@ class MisdatedEvidenceTest {
         cluster.gateway(dock.gateway()).crash();
     }
 
+    /** With a reboot, so that the server has only its wall clock to go by. */
     private void restart(int jumpSeconds) {
-        cluster.machine("s0").crash();
+        cluster.machine("s0").losePower();
         cluster.machine("s0").clock().jump(Duration.ofSeconds(jumpSeconds));
         cluster.start("s0");
         cluster.runSeconds(10);

@@ -307,7 +307,7 @@ class SuspendWithWrongClockTest {
         TestCluster cluster = new TestCluster(1, 2);
         cluster.runSeconds(30);
         cluster.machine("s0").suspend();
-        cluster.machine("s1").crash();
+        cluster.machine("s1").losePower();
         cluster.machine("s1").clock().jump(Duration.ofDays(-9));
         cluster.start("s1");
         cluster.runSeconds(60);
@@ -400,7 +400,7 @@ class SuspendWithWrongClockTest {
     }
 
     private static void startWithError(TestCluster cluster, String server, Duration error) {
-        cluster.machine(server).crash();
+        cluster.machine(server).losePower();
         cluster.machine(server).clock().jump(error);
         cluster.start(server);
     }

@@ -1,15 +1,11 @@
 package org.harbinger.index.map;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.runtime.AppendFile;
+import org.harbinger.index.time.UptimeStamp;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Uptime;
 import org.slf4j.Logger;
@@ -28,35 +24,23 @@ public final class Absence {
 
     private static final Logger LOG = LoggerFactory.getLogger(Absence.class);
     private static final String FILE = "map.held";
-    private static final String DRAFT = "map.held.draft";
-    private static final int FILE_BYTES = 3 * Long.BYTES;
     private static final long PERIOD_NANOS = Duration.ofSeconds(5).toNanos();
-
-    private record Moment(Uptime uptime, long wallMillis) {
-        boolean isSoonAfter(Moment earlier) {
-            long passedMillis = uptime.millis() - earlier.uptime.millis();
-            return uptime.boot() == earlier.uptime.boot()
-                    && passedMillis >= 0
-                    && passedMillis <= LONG_MILLIS
-                    && Math.abs(wallMillis - earlier.wallMillis) <= LONG_MILLIS;
-        }
-    }
 
     private final Host host;
     private final Replicas replicas;
-    private final Optional<Moment> lastRan;
+    private final Optional<UptimeStamp> lastRan;
     private volatile boolean isLong = true;
     private volatile boolean excused;
 
     Absence(Host host, Replicas replicas) {
         this.host = host;
         this.replicas = replicas;
-        this.lastRan = read();
+        this.lastRan = UptimeStamp.read(host.disk(), FILE);
     }
 
     /** Call it once this server answers a recovery that looks for it. Only then has its absence ended. */
     void start() {
-        isLong = lastRan.flatMap(then -> now().filter(now -> now.isSoonAfter(then)))
+        isLong = lastRan.flatMap(then -> now().filter(now -> isSoonAfter(now, then)))
                 .isEmpty();
         noteLater();
     }
@@ -85,19 +69,13 @@ public final class Absence {
         }
     }
 
-    private Optional<Moment> now() {
-        return host.uptime().map(uptime -> new Moment(uptime, host.clock().wallMillis()));
+    private Optional<UptimeStamp> now() {
+        return host.uptime().map(uptime -> new UptimeStamp(uptime, host.clock().wallMillis()));
     }
 
-    private Optional<Moment> read() {
-        try (InputStream in = host.disk().read(FILE)) {
-            ByteBuffer bytes = ByteBuffer.wrap(in.readAllBytes());
-            return bytes.remaining() == FILE_BYTES
-                    ? Optional.of(new Moment(new Uptime(bytes.getLong(), bytes.getLong()), bytes.getLong()))
-                    : Optional.empty();
-        } catch (IOException missingOrUnreadable) {
-            return Optional.empty();
-        }
+    private static boolean isSoonAfter(UptimeStamp now, UptimeStamp earlier) {
+        return earlier.millisBefore(now.uptime()).orElse(Long.MAX_VALUE) <= LONG_MILLIS
+                && Math.abs(now.wallMillis() - earlier.wallMillis()) <= LONG_MILLIS;
     }
 
     private void noteLater() {
@@ -110,26 +88,13 @@ public final class Absence {
             return;
         }
         Futures.done()
-                .thenComposeAsync(_ -> now().map(this::write).orElseGet(Futures::done), host.background())
+                .thenComposeAsync(
+                        _ -> now().map(now -> now.write(host.disk(), FILE)).orElseGet(Futures::done), host.background())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOG.debug("Cannot write {}", FILE, failure);
                     }
                     noteLater();
                 });
-    }
-
-    private CompletableFuture<Void> write(Moment now) {
-        try (AppendFile draft = host.disk().append(DRAFT)) {
-            draft.truncate(0);
-            draft.write(ByteBuffer.allocate(FILE_BYTES)
-                    .putLong(now.uptime().boot())
-                    .putLong(now.uptime().millis())
-                    .putLong(now.wallMillis())
-                    .array());
-            return draft.sync().thenCompose(_ -> host.disk().rename(DRAFT, FILE));
-        } catch (IOException failure) {
-            return CompletableFuture.failedFuture(failure);
-        }
     }
 }

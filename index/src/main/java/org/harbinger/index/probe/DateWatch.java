@@ -21,6 +21,7 @@ final class DateWatch {
     /** The latest date that earlier leaders gave. */
     private final long inheritedMillis;
 
+    private boolean hasAdoptedInherited;
     private OptionalLong knownLossNanos = OptionalLong.empty();
 
     DateWatch(ServerClock clock, ShardState state) {
@@ -34,6 +35,13 @@ final class DateWatch {
 
     /** Call it about once a second. */
     boolean findsWrongDates(ShardState state) {
+        // Earlier leaders dated by the time that this one starts with, so its step back spoils their dates too.
+        if (!hasAdoptedInherited && clock.isCompared() && !clock.isInDoubt()) {
+            hasAdoptedInherited = true;
+            if (inheritedMillis != Long.MIN_VALUE) {
+                noteDating();
+            }
+        }
         long leadMillis = leadMillis();
         boolean wentBack = datedLeadMillis > leadMillis + EvidenceAge.SKEW_MILLIS;
         if (wentBack) {

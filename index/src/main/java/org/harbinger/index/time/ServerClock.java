@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * nothing may be dated or aged by it.
  *
  * <p>A wall clock that is wrong from the start never leaps. So it asks all the time, and its own time gives way to an {@link
- * Agreement} of the others. Times are kept as their lead over the monotonic clock.
+ * Agreement} of the others. Its own time {@linkplain CarriedTime outlasts a restart}, but not a reboot. Times are kept as
+ * their lead over the monotonic clock.
  */
 public final class ServerClock implements Clock {
     private static final Logger LOG = LoggerFactory.getLogger(ServerClock.class);
@@ -41,6 +42,7 @@ public final class ServerClock implements Clock {
     private final Loop loop;
     private final Witnesses witnesses;
     private final SteadyClock steady;
+    private final CarriedTime carried;
     private final SuspendWatch suspends;
     private volatile Judged judged;
     private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
@@ -62,6 +64,7 @@ public final class ServerClock implements Clock {
         this.loop = host.networkLoop();
         this.witnesses = new Witnesses(rpc, this::monotonicMillis, host.newRandom());
         this.steady = new SteadyClock(system);
+        this.carried = new CarriedTime(host, steady);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
         this.judged = new Judged(new Choice(leadOf(steady), false), 0, leadOf(system), false);
         rpc.register(Service.CIVIL_TIME.number(), (_, _) -> CompletableFuture.completedFuture(times().toByteString()));
@@ -156,6 +159,7 @@ public final class ServerClock implements Clock {
         long sleptMillis = suspends.sleptMillis();
         Judged known = judged;
         boolean inDoubt = doubtedMillis(known) > 0;
+        carried.note(ownLeadMillis);
         if (!inDoubt) {
             followDrift(known, ownLeadMillis, wallLeadMillis, sleptMillis);
         }

@@ -1,0 +1,90 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Servers stop on machines that stay up, and their wall clocks are set meanwhile. */
+class ClockAcrossRestartTest {
+    @ParameterizedTest
+    @CsvSource({"1, 7", "1, 60", "1, 86400", "3, 60"})
+    void shouldKeepAgesTrueWhenEveryClockIsSetBack(int servers, int backSeconds) {
+        TestCluster cluster = withOneReading(servers);
+
+        restart(cluster, 120, -backSeconds);
+
+        assertThat(age(cluster)).isBetween(138, 145);
+    }
+
+    /** Each process carries on the time of the last, and not its own wall clock's. */
+    @Test
+    void shouldKeepThemThroughASecondRestart() {
+        TestCluster cluster = withOneReading(1);
+        restart(cluster, 120, -60);
+        cluster.runSeconds(60);
+
+        restart(cluster, 0, 0);
+
+        assertThat(age(cluster)).isBetween(218, 225);
+    }
+
+    @Test
+    void shouldTakeTheWallClocksTimeInTheEndAndDropTheDatesThatThisSpoils() {
+        TestCluster cluster = withOneReading(1);
+        restart(cluster, 120, -60);
+
+        cluster.runSeconds(16 * 60);
+        restart(cluster, 0, 0);
+
+        assertThat(cluster.node().clock().wallMillis() - cluster.clock("s0").wallMillis())
+                .isBetween(-100L, 100L);
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+    }
+
+    @Test
+    void shouldIgnoreADamagedRecordOfTheTime() throws Exception {
+        TestCluster cluster = withOneReading(1);
+        cluster.machine("s0").crash();
+        var disk = cluster.machine("s0").boot().disk();
+        byte[] bytes;
+        try (var in = disk.read("clock")) {
+            bytes = in.readAllBytes();
+        }
+        bytes[2 * Long.BYTES + 1] ^= 1;
+        try (var file = disk.append("clock")) {
+            file.truncate(0);
+            file.write(bytes);
+        }
+
+        restart(cluster, 120, 0);
+
+        assertThat(age(cluster)).isBetween(138, 145);
+    }
+
+    private static TestCluster withOneReading(int servers) {
+        TestCluster cluster = new TestCluster(1, servers);
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.settle();
+        cluster.demand(dock);
+        cluster.runSeconds(2);
+        cluster.gateway(dock.gateway()).crash();
+        return cluster;
+    }
+
+    private static void restart(TestCluster cluster, int stoppedSeconds, int jumpSeconds) {
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).crash());
+        servers.forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(jumpSeconds)));
+        MapWaits.startAfter(cluster, servers, stoppedSeconds);
+    }
+
+    private static int age(TestCluster cluster) {
+        return cluster.search("s0", TestCluster.nearby()).rows().ageSeconds(0);
+    }
+}
