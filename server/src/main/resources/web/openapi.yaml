@@ -500,6 +500,14 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrades:
+    post:
+      tags: [Cluster]
+      summary: Finalize a rolling upgrade
+      description: The cluster changes to the newest version that its servers speak, and none can go back to an older release. It is a 409 unless every server that is not down answers and speaks that version. It is safe to repeat.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/backups:
     post:
       tags: [Cluster]
@@ -640,7 +648,7 @@ paths:
         Beside the JVM's there are `harbinger_http_requests_seconds` (by method, path and status, with waits for sensors),
         `harbinger_quality` (for the shards led here, by kind, window and figure), `harbinger_contacts_total` (by purpose; sum it over servers),
         `harbinger_loop_lag_seconds` (of the slowest event loop), `harbinger_gateway_silent`, `harbinger_ready`, `harbinger_caught_up`,
-        `harbinger_servers_down`, `harbinger_map_version` and `harbinger_http_connections`.
+        `harbinger_servers_down`, `harbinger_cluster_version`, `harbinger_map_version` and `harbinger_http_connections`.
       security: []
       responses:
         "200": {description: OK, content: {text/plain: {}}}
@@ -1051,10 +1059,12 @@ components:
         contacts: {type: object, additionalProperties: {type: integer}, description: "Since it started, by purpose; empty if it did not answer"}
     Status:
       type: object
-      required: [health, sensors, servers, groups, problems, silent_gateways, warnings]
+      required: [health, sensors, cluster_version, newest_version, servers, groups, problems, silent_gateways, warnings]
       properties:
         health: {enum: [healthy, degraded, impaired]}
         sensors: {type: integer}
+        cluster_version: {type: integer, description: "The version of the servers' protocol and stored data that is in use"}
+        newest_version: {type: integer, description: "The newest that every server which answered speaks. If it is higher, an upgrade can be finalized."}
         servers: {type: array, items: {$ref: "#/components/schemas/ServerStatus"}}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         problems: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: "Worst first"}
@@ -1062,7 +1072,7 @@ components:
         silent_gateways: {type: array, items: {type: string}}
     ServerStatus:
       type: object
-      required: [name, url, zone, state, replicas, leaders, sensors]
+      required: [name, url, zone, state, replicas, leaders, sensors, release, versions]
       properties:
         name: {type: string}
         url: {type: string}
@@ -1071,6 +1081,15 @@ components:
         replicas: {type: integer}
         leaders: {type: integer}
         sensors: {type: integer}
+        release: {type: string, description: "Empty if it did not answer"}
+        versions: {type: string, description: "The cluster versions that it speaks, such as 7-8. Empty if it did not answer."}
+    Upgrade:
+      type: object
+      required: [previous_version, version, down]
+      properties:
+        previous_version: {type: integer}
+        version: {type: integer}
+        down: {type: array, items: {type: string}, description: "The servers that were not asked. They can return only with a release that speaks the version."}
     GroupStatus:
       type: object
       required: [id, holds, leader, members, copies, sensors, queries_per_s]

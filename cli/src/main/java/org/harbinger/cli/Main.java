@@ -57,6 +57,7 @@ public final class Main {
             ReplaceTokenCommand.class,
             SettingsCommand.class,
             ServersCommand.class,
+            UpgradeCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
             CommandLine.HelpCommand.class);

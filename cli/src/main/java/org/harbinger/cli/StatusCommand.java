@@ -37,13 +37,30 @@ final class StatusCommand implements Callable<Integer> {
 
     private void print(JsonNode status) {
         System.out.printf(
-                "%s: %d sensors, %d servers, %d groups%n%n",
+                "%s: %d sensors, %d servers, %d groups, cluster version %d%n%n",
                 status.path("health").asString(),
                 status.path("sensors").asLong(),
                 status.path("servers").size(),
-                status.path("groups").size());
-        Table.of(status.path("servers"), "name", "state", "url", "zone", "replicas", "leaders", "sensors")
+                status.path("groups").size(),
+                status.path("cluster_version").asInt());
+        Table.of(
+                        status.path("servers"),
+                        "name",
+                        "state",
+                        "url",
+                        "zone",
+                        "replicas",
+                        "leaders",
+                        "sensors",
+                        "release",
+                        "versions")
                 .print();
+        if (status.path("newest_version").asInt()
+                > status.path("cluster_version").asInt()) {
+            System.out.printf(
+                    "%nThe servers that answered all speak version %d. To turn it on, with no way back: harbinger upgrade finalize%n",
+                    status.path("newest_version").asInt());
+        }
         if (groups) {
             System.out.println();
             Table.of(status.path("groups"), "id", "holds", "leader", "members", "copies", "sensors", "queries_per_s")

@@ -1,5 +1,8 @@
 package org.harbinger.cluster;
 
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.VersionRange;
+
 /**
  * Who a server is, and how it sizes its storage.
  *
@@ -9,9 +12,25 @@ package org.harbinger.cluster;
  * @param tailBytes how much log a group keeps on the heap, in the long run, before it takes a snapshot
  * @param segmentBytes the size at which the shared log starts a new file
  * @param copyBytesPerSecond the limit on the snapshots that this server fetches
+ * @param versions what it speaks. Only a test gives other than this build's.
  */
 public record ClusterConfig(
-        String clusterId, String server, String address, int tailBytes, int segmentBytes, long copyBytesPerSecond) {
+        String clusterId,
+        String server,
+        String address,
+        int tailBytes,
+        int segmentBytes,
+        long copyBytesPerSecond,
+        VersionRange versions) {
+    public ClusterConfig(
+            String clusterId, String server, String address, int tailBytes, int segmentBytes, long copyBytesPerSecond) {
+        this(clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, ClusterVersion.SPOKEN);
+    }
+
+    public ClusterConfig speaking(VersionRange other) {
+        return new ClusterConfig(clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, other);
+    }
+
     /** The default sizes. */
     public static ClusterConfig of(String clusterId, String server, String address) {
         return new ClusterConfig(clusterId, server, address, 768 << 10, 32 << 20, 64L << 20);

@@ -27,6 +27,9 @@ public interface Rpc {
     /** This server's name. */
     String self();
 
+    /** The version that calls and replicas are in. */
+    Versions versions();
+
     /** Installs the handler of a service. Until then, calls to it fail as {@code UNAVAILABLE}. */
     void register(int service, Handler handler);
 

@@ -10,6 +10,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.map.Entries;
@@ -35,6 +36,7 @@ final class Founder {
 
     private final Replicas replicas;
     private final Roster roster;
+    private final Versions versions;
     private final MapCache map;
     private final MapWatch watch;
     private final List<String> founders;
@@ -44,6 +46,7 @@ final class Founder {
     Founder(Cluster cluster, MapCache map, MapWatch watch, NodeConfig config) {
         this.replicas = cluster.replicas();
         this.roster = cluster.roster();
+        this.versions = cluster.rpc().versions();
         this.map = map;
         this.watch = watch;
         TreeSet<String> names = new TreeSet<>(config.seeds().keySet());
@@ -71,6 +74,9 @@ final class Founder {
                     List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
                     proposedId = id;
                     return roster.belongTo(id)
+                            .thenCompose(_ -> versions.use(versions.spoken().newest()))
+                            // A founder answers only once it has saved that version.
+                            .thenCompose(_ -> Futures.each(founders, this::consult))
                             .thenCompose(_ ->
                                     replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT))
                             .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));

@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.VersionRange;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Settings;
@@ -36,6 +38,7 @@ final class Site {
         final Machine machine = sim.addMachine("m" + boxes.size(), Role.SERVER, 2);
         final String name;
         String address = machine.name() + ":1";
+        VersionRange speaks = ClusterVersion.SPOKEN;
         Host host;
         IndexNode node;
 
@@ -46,7 +49,7 @@ final class Site {
         Box start(Map<String, String> seeds) {
             machine.crash();
             host = machine.boot();
-            node = IndexNode.start(host, new NodeConfig(name, address, "", "", seeds));
+            node = IndexNode.start(host, new NodeConfig(name, address, "", "", seeds), usual -> usual.speaking(speaks));
             return this;
         }
 

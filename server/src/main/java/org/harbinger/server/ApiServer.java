@@ -26,6 +26,7 @@ import org.harbinger.server.routes.ReadingsRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
+import org.harbinger.server.routes.UpgradeRoute;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
@@ -71,6 +72,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new ClusterRoutes(node).routes());
         routes.add(new OverviewRoute(node).route());
         routes.add(QualityRoute.of(node));
+        routes.add(UpgradeRoute.of(node));
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
@@ -86,6 +88,7 @@ public final class ApiServer implements AutoCloseable {
         metrics.showQuality(node.quality());
         metrics.countContacts(node.audit());
         metrics.watchField(node);
+        metrics.gauge("cluster.version", "The cluster version that this server uses", node.versions()::inUse);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
         metrics.gauge(

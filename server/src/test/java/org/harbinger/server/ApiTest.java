@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -363,6 +364,7 @@ class ApiTest {
         ok("POST", "/v1/restores", "{'highest_seq':5}");
         ok("GET", "/v1/restores/basis", "");
         ok("POST", "/v1/backups", "");
+        assertThat(ok("POST", "/v1/upgrades", "").path("version").asInt()).isEqualTo(ClusterVersion.SPOKEN.newest());
         ok("PUT", "/v1/restores/current/kinds/replaced", "{'unit':'dB','family':'continuous','min':0,'max':140}");
         ok("DELETE", "/v1/kinds/replaced", "");
         ok("POST", "/v1/restores/current/end", "{'backup_mark':'0'}");

@@ -25,6 +25,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     private final Replica replica;
     private final StateMachine machine;
     private volatile int leadingTerm;
+    private int commandVersion;
 
     MachineDriver(Replica replica, StateMachine machine) {
         this.replica = replica;
@@ -33,6 +34,20 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
 
     StateMachine machine() {
         return machine;
+    }
+
+    int commandVersion() {
+        return commandVersion;
+    }
+
+    /** A folder whose `server` file was damaged no longer says which release it needs. */
+    private ByteString apply(long index, Entry entry) {
+        commandVersion = entry.getVersion();
+        if (commandVersion > replica.server.config().versions().newest()) {
+            throw new IllegalStateException(
+                    "the log has cluster version " + commandVersion + ", which needs a newer release");
+        }
+        return machine.apply(index, entry.getCommand());
     }
 
     /** Thread-safe. */
@@ -87,8 +102,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         EntryHolder holder = (EntryHolder) operation;
         holder.forgetKeys();
         Entry entry = holder.entry();
-        ByteString result =
-                entry.hasCommand() ? guarded(() -> machine.apply(index, entry.getCommand())) : ByteString.EMPTY;
+        ByteString result = entry.hasCommand() ? guarded(() -> apply(index, entry)) : ByteString.EMPTY;
         replica.compaction.applied(index);
         return result;
     }

@@ -10,22 +10,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The number in each frame that says which cluster, and which version of the servers' protocol, it belongs to. A server
- * drops frames with any other. So servers that could not read each other's state, or would apply a command differently,
- * are only cut off from each other, which is safe. Thread-safe.
+ * The number in each frame that keeps servers of 0.2.0 and before away, since those know nothing of {@link
+ * org.harbinger.cluster.Versions}. Each side drops the other's frames, so they are only cut off from each other. Thread-safe.
  */
 final class ClusterMark {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterMark.class);
 
-    /** Raise it when a release changes what a command does, or sends state that the one before cannot read. */
-    private static final int PROTOCOL_VERSION = 7;
+    /** The earlier releases had 0 to 5. It never changes again. */
+    private static final int OFFSET = 6;
 
     private final long value;
     private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
     ClusterMark(String clusterId) {
-        long ofVersionOne = UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getLeastSignificantBits();
-        this.value = ofVersionOne + PROTOCOL_VERSION - 1;
+        this.value = UUID.nameUUIDFromBytes(clusterId.getBytes(UTF_8)).getLeastSignificantBits() + OFFSET;
     }
 
     long value() {
@@ -37,8 +35,8 @@ final class ClusterMark {
         boolean ours = frame.getCluster() == value;
         if (!ours && reported.add(frame.getFrom())) {
             LOG.error(
-                    "Ignoring server {}, which runs another version of Harbinger."
-                            + " To upgrade, stop every server, then start them all on the new version.",
+                    "Ignoring server {}, which runs Harbinger 0.2.0 or older."
+                            + " To upgrade from that, stop every server, then start them all on the new version.",
                     frame.getFrom());
         }
         return ours;

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
+import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Frame;
 import org.harbinger.cluster.wire.Notice;
@@ -56,6 +57,7 @@ public final class Doorkeeper implements Roster {
     private final OwnName own;
     private final Epochs epochs;
     private final Contests contests;
+    private final VersionNegotiation versions;
     private final Set<String> reportedStrangers = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn;
     private volatile Function<String, Duration> patience = _ -> Duration.ofSeconds(30);
@@ -83,6 +85,7 @@ public final class Doorkeeper implements Roster {
                 name,
                 epoch -> folder.setAside(epoch).thenCompose(_ -> forget.get()));
         this.contests = new Contests(clock);
+        this.versions = new VersionNegotiation(identity, config.versions());
         this.turn = new AtomicInteger(Long.hashCode(identity.folder()));
         host.loops().getFirst().repeat(ASK_PERIOD_NANOS, () -> {
             if (own.isWaiting()) {
@@ -97,9 +100,13 @@ public final class Doorkeeper implements Roster {
         return !own.isWaiting() && !epochs.isSettingAside();
     }
 
+    Versions versions() {
+        return versions;
+    }
+
     Frame.Builder sign(String to) {
         Holder self = own.self();
-        return Frame.newBuilder()
+        return versions.sign(Frame.newBuilder()
                 .setCluster(mark.value())
                 .setClusterId(identity.cluster())
                 .setEpoch(identity.epoch())
@@ -108,10 +115,10 @@ public final class Doorkeeper implements Roster {
                 .setFromFolder(self.folder())
                 .setFromTenure(self.tenure())
                 .setTo(to)
-                .setToWrittenOff(epochs.writtenOffAt(to));
+                .setToWrittenOff(epochs.writtenOffAt(to)));
     }
 
-    /** Whether the frame is for this server, in this version of the protocol. */
+    /** Whether the frame is for this server, and from one that negotiates versions. */
     boolean understands(Frame frame) {
         return mark.isOn(frame)
                 && frame.getTo().equals(name)
@@ -151,7 +158,8 @@ public final class Doorkeeper implements Roster {
         boolean isNotice = frame.getKind() == Frame.Kind.NOTICE;
         Notice notice = isNotice ? parse(frame.getPayload()) : Notice.getDefaultInstance();
         boolean mayAnswer = !isNotice || notice.getWantsAnswer();
-        if (!epochs.admits(sender.server(), frame.getEpoch())) {
+        // A notice has the same form in every version, and tells its sender's.
+        if (!epochs.admits(sender.server(), frame.getEpoch()) || !(versions.admits(frame) || isNotice)) {
             if (mayAnswer) {
                 peer.send(notice(sender.server(), Notice.newBuilder()).toByteArray());
             }

@@ -21,6 +21,7 @@ import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.replica.Strangers;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Frame;
@@ -116,6 +117,11 @@ public final class NetworkRpc implements Rpc {
     @Override
     public String self() {
         return self;
+    }
+
+    @Override
+    public Versions versions() {
+        return door.versions();
     }
 
     @Override

@@ -10,8 +10,10 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
+import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.wire.ServerAddress;
 import org.harbinger.cluster.wire.ServerFile;
 import org.harbinger.runtime.AppendFile;
@@ -31,6 +33,9 @@ public final class ServerIdentity {
     private static final String DRAFT = "server.new";
     private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** The cluster version of a folder from a release that had none. */
+    private static final int FIRST_VERSION = 7;
+
     private final Host host;
     private final ClusterConfig config;
     private final long folder;
@@ -40,6 +45,8 @@ public final class ServerIdentity {
     private volatile long epoch;
     private volatile long rejoinedEpoch;
     private volatile boolean epochIsKnown;
+    private volatile int savedVersion;
+    private int version;
 
     /** Completes once all changes so far are saved. */
     private CompletableFuture<Void> saved = CompletableFuture.allOf();
@@ -56,6 +63,8 @@ public final class ServerIdentity {
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
         this.epochIsKnown = found != null;
+        this.version = versionOf(found);
+        this.savedVersion = version;
         stored.getAddressesList().forEach(entry -> holders.put(entry.getServer(), holder(entry)));
     }
 
@@ -76,7 +85,25 @@ public final class ServerIdentity {
             throw new IOException("the data folder belongs to server " + stored.getServer() + ", not " + config.server()
                     + "; use that name, or an empty folder");
         }
+        int version = versionOf(stored);
+        if (version != Versions.UNKNOWN && !config.versions().contains(version)) {
+            throw new IOException(describeMismatch("its data folder has", version, config.versions()));
+        }
         return new ServerIdentity(host, config, stored, random);
+    }
+
+    private static int versionOf(@Nullable ServerFile stored) {
+        return stored == null ? Versions.UNKNOWN : stored.hasVersion() ? stored.getVersion() : FIRST_VERSION;
+    }
+
+    /** Tells the operator why this server cannot run, and what to do. */
+    public static String describeMismatch(String whatHas, int version, VersionRange spoken) {
+        boolean tooOld = version > spoken.newest();
+        return "this server is too " + (tooOld ? "old" : "new") + ": it speaks cluster version " + spoken + ", and "
+                + whatHas + " version " + version + ". "
+                + (tooOld
+                        ? "An upgrade has been finalized, so start this server with the newer release."
+                        : "Upgrade one release at a time, and run `harbinger upgrade finalize` after each.");
     }
 
     private static @Nullable ServerFile read(Host host) throws IOException {
@@ -124,6 +151,11 @@ public final class ServerIdentity {
     /** The recovery for which this folder was last emptied, or 0. */
     public long rejoinedEpoch() {
         return rejoinedEpoch;
+    }
+
+    /** The cluster version that is on the disk. The folder holds nothing of a later one. */
+    public int savedVersion() {
+        return savedVersion;
     }
 
     public @Nullable Holder holderOf(String server) {
@@ -179,8 +211,18 @@ public final class ServerIdentity {
         }
     }
 
-    /** Notes that the folder now holds nothing from before a recovery. */
+    public synchronized CompletableFuture<Void> raiseVersion(int reached) {
+        if (reached > version) {
+            version = reached;
+            change();
+        }
+        return saved;
+    }
+
+    /** Notes that the folder now holds nothing from before a recovery, which may have given up an upgrade too. */
     public synchronized CompletableFuture<Void> rejoinAt(long recovery) {
+        version = Versions.UNKNOWN;
+        savedVersion = Versions.UNKNOWN;
         rejoinedEpoch = recovery;
         raiseEpoch(recovery);
         return saved;
@@ -216,6 +258,7 @@ public final class ServerIdentity {
                 host.loops().getFirst().schedule(succeeded ? 0 : RETRY_NANOS, again);
                 return;
             }
+            savedVersion = version;
             done = saved;
             saved = CompletableFuture.allOf();
         }
@@ -228,6 +271,7 @@ public final class ServerIdentity {
                 .setServer(config.server())
                 .setCluster(cluster)
                 .setFolder(folder)
+                .setVersion(version)
                 .setEpoch(epoch)
                 .setRejoinedEpoch(rejoinedEpoch);
         new TreeMap<>(holders).values().forEach(holder -> content.addAddresses(entry(holder)));

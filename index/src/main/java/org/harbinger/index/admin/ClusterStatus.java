@@ -5,12 +5,16 @@ import java.util.List;
 /**
  * The state of a cluster, for its operator.
  *
+ * @param clusterVersion the one in use; 0 if no server that answered knows it
+ * @param newestVersion the newest that every server which answered speaks
  * @param problems what is wrong, worst first. A healthy cluster has none but faults of single sensors.
  * @param silentGateways those with sensors that have stopped answering the servers
  */
 public record ClusterStatus(
         Health health,
         long sensors,
+        int clusterVersion,
+        int newestVersion,
         List<ServerStatus> servers,
         List<GroupStatus> groups,
         List<Problem> problems,
@@ -26,9 +30,20 @@ public record ClusterStatus(
         IMPAIRED
     }
 
-    /** One server. {@code state} is {@code up}, {@code draining}, {@code drained} or {@code down}. */
+    /**
+     * One server. {@code state} is {@code up}, {@code draining}, {@code drained} or {@code down}. Its release, and the
+     * cluster versions that it speaks, are empty if it did not answer.
+     */
     public record ServerStatus(
-            String name, String url, String zone, String state, int replicas, int leaders, long sensors) {}
+            String name,
+            String url,
+            String zone,
+            String state,
+            int replicas,
+            int leaders,
+            long sensors,
+            String release,
+            String versions) {}
 
     /**
      * One Raft group.

@@ -33,6 +33,8 @@ public enum Service {
     /** The pins of a listing over many shards are kept by a few servers. */
     KEEP_PINS(42),
     FIND_PINS(43),
+    /** A server is to write a cluster version to its folder. */
+    PREPARE_VERSION(70),
     QUALITY(29),
     CONTACT_TOTALS(24),
     /** The map's leader issues tickets, which order writes. */

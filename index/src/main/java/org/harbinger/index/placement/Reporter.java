@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Release;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
@@ -132,6 +133,10 @@ public final class Reporter {
     private Heartbeat report() {
         Heartbeat.Builder heartbeat = HeapBudget.measure(replicas.groups(), heapBytes)
                 .setServer(rpc.self())
+                .setRelease(Release.VERSION)
+                .setVersion(rpc.versions().inUse())
+                .setOldestVersion(rpc.versions().spoken().oldest())
+                .setNewestVersion(rpc.versions().spoken().newest())
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();

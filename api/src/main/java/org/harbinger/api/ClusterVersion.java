@@ -1,0 +1,33 @@
+package org.harbinger.api;
+
+/**
+ * The versions of what servers send each other and store, oldest first. A cluster uses one at a time, and moves on when its
+ * operator finalizes an upgrade. This build speaks all that are listed.
+ *
+ * <p>Add one for any change that the last release could not read, or would apply differently, and keep the change behind it.
+ * docs/contributing/versions.md says how.
+ */
+public enum ClusterVersion {
+    /** What a cluster uses once all its servers have been stopped and upgraded from 0.2.0 or before. */
+    BASE(7, "Harbinger 0.3");
+
+    public static final VersionRange SPOKEN =
+            new VersionRange(values()[0].number, values()[values().length - 1].number);
+
+    private final int number;
+    private final String feature;
+
+    ClusterVersion(int number, String feature) {
+        this.number = number;
+        this.feature = feature;
+    }
+
+    public int number() {
+        return number;
+    }
+
+    /** What it brings, as a message to a user would name that. */
+    public String feature() {
+        return feature;
+    }
+}

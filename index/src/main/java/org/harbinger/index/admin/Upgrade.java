@@ -1,0 +1,124 @@
+package org.harbinger.index.admin;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt32Value;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Surveys;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.placement.wire.Heartbeat;
+
+/**
+ * Ends a rolling upgrade. Each step is safe to repeat, and a server that misses one learns the version from its next frame.
+ *
+ * <ol>
+ *   <li>Ask every server that is not down what it speaks, and stop unless they all have the same newest version.
+ *   <li>Have each write that version to its folder. There is no way back from here.
+ *   <li>Use the version on this server, and call on the others, which then use it too.
+ * </ol>
+ *
+ * <p>Step 2 is only for speed: a server that had yet to write the version would drop frames until it had.
+ */
+public final class Upgrade {
+    private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Rpc rpc;
+    private final MapCache map;
+    private final Surveys surveys;
+
+    /**
+     * What a call did.
+     *
+     * @param down the servers that were not asked. They can return only if they speak the version.
+     */
+    public record Outcome(int previousVersion, int version, List<String> down) {}
+
+    public Upgrade(Rpc rpc, MapCache map, Surveys surveys) {
+        this.rpc = rpc;
+        this.map = map;
+        this.surveys = surveys;
+        rpc.register(
+                Service.PREPARE_VERSION.number(),
+                (_, request) -> rpc.versions()
+                        .prepare(Futures.parse(UInt32Value.parser(), request).getValue())
+                        .thenApply(_ -> ByteString.EMPTY));
+    }
+
+    /** Moves the cluster to the newest version that its servers speak. Fails with a {@link Refusal}. */
+    public CompletableFuture<Outcome> finalizeUpgrade() {
+        return map.serve(patience -> patience.retry(map::refresh).thenCompose(topology -> {
+            patience.arrival().requireToken(topology.operatorTokenHash());
+            if (topology.isRecovering()) {
+                throw conflict("a forced recovery must finish first; see status");
+            }
+            List<String> running = names(topology, server -> !server.down());
+            int previous = rpc.versions().inUse();
+            return ask(running)
+                    .thenApply(reports -> agreedVersion(running, reports))
+                    .thenCompose(version -> switchTo(version, running, patience)
+                            .thenApply(_ -> new Outcome(previous, version, names(topology, Server::down))));
+        }));
+    }
+
+    private CompletableFuture<?> switchTo(int version, List<String> servers, Patience patience) {
+        patience.requireStillWanted();
+        ByteString request = UInt32Value.of(version).toByteString();
+        return Futures.each(
+                        servers,
+                        server -> patience.retry(
+                                () -> rpc.call(server, Service.PREPARE_VERSION.number(), request, PREPARE_TIMEOUT)))
+                .thenCompose(_ -> rpc.versions().use(version))
+                .thenCompose(_ -> ask(servers));
+    }
+
+    private int agreedVersion(List<String> servers, Map<String, Heartbeat> reports) {
+        int newest = reports.values().stream()
+                .mapToInt(Heartbeat::getNewestVersion)
+                .reduce(rpc.versions().spoken().newest(), Math::max);
+        refuseIfAny(
+                servers,
+                server -> !reports.containsKey(server),
+                "did not answer; start them, or wait until they count as down");
+        refuseIfAny(
+                servers,
+                server -> reports.getOrDefault(server, Heartbeat.getDefaultInstance())
+                                .getNewestVersion()
+                        < newest,
+                "do not speak cluster version " + newest + " yet; upgrade them first");
+        refuseIfAny(
+                servers,
+                server -> reports.getOrDefault(server, Heartbeat.getDefaultInstance())
+                        .getDiskFull(),
+                "cannot write to their disks; see status");
+        return newest;
+    }
+
+    private static void refuseIfAny(List<String> servers, Predicate<String> test, String problem) {
+        List<String> found = servers.stream().filter(test).toList();
+        if (!found.isEmpty()) {
+            throw conflict("nothing was finalized, since these servers " + problem + ": " + String.join(", ", found));
+        }
+    }
+
+    private CompletableFuture<? extends Map<String, Heartbeat>> ask(List<String> servers) {
+        return surveys.of(servers, Service.REPORT, Heartbeat.parser());
+    }
+
+    private static List<String> names(Topology topology, Predicate<Server> test) {
+        return topology.servers().stream().filter(test).map(Server::name).toList();
+    }
+
+    private static Refusal conflict(String message) {
+        return new Refusal(Refusal.Code.CONFLICT, message);
+    }
+}
