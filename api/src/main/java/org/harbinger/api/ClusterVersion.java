@@ -9,7 +9,10 @@ package org.harbinger.api;
  */
 public enum ClusterVersion {
     /** What a cluster uses once all its servers have been stopped and upgraded from 0.2.0 or before. */
-    BASE(7, "Harbinger 0.3");
+    BASE(7, "Harbinger 0.3"),
+
+    /** Also push keys, gateways with no address, and sensors that are never contacted. */
+    PUSHED_READINGS(8, "pushed readings");
 
     public static final VersionRange SPOKEN =
             new VersionRange(values()[0].number, values()[values().length - 1].number);

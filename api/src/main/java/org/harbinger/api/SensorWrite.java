@@ -10,6 +10,9 @@ public sealed interface SensorWrite permits Sensor, SensorDraft {
 
     String gateway();
 
+    /** Whether it sets a budget of no contacts at all. */
+    boolean forbidsContact();
+
     /** The sensor that results from writing this over {@code registered}, which is null for a new id. */
     Sensor over(@Nullable Sensor registered);
 }

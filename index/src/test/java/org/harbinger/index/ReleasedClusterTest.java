@@ -1,6 +1,7 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -8,9 +9,15 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.api.Family;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.runtime.AppendFile;
@@ -59,6 +66,30 @@ class ReleasedClusterTest {
         site.runSeconds(20);
 
         assertWhole(site.boxes);
+    }
+
+    @Test
+    void shouldTakeNothingOfPushesUntilTheUpgradeIsFinalized() throws IOException {
+        List<Site.Box> boxes = unpack();
+        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        IndexNode node = boxes.getFirst().node;
+        Sensor silent = new Sensor("d1", "bike-dock", "north", 51.5, -0.1, "", 0, 0, false);
+        List<Supplier<CompletableFuture<?>>> requests = List.of(
+                () -> node.registry().push(List.of(PushedReading.of("d2", 3, site.sim.nowMillis())), ""),
+                () -> node.registry().change("d1", _ -> silent),
+                () -> node.registry().put(silent),
+                () -> node.admin().putGateways(List.of(Gateway.pushOnly("lora"))),
+                () -> node.admin().putKey(new ApiKey("feed", "hash of one", 0, "north")),
+                () -> node.admin().restoreKey(new ApiKey("restored", "hash of another", 0, "north")));
+
+        for (Supplier<CompletableFuture<?>> request : requests) {
+            assertThatThrownBy(() -> site.await(request.get())).hasMessageContaining("harbinger upgrade finalize");
+        }
+
+        site.await(boxes.getLast().node.upgrade().finalizeUpgrade());
+        requests.forEach(request -> site.await(request.get()));
+        assertThat(site.await(node.registry().get("d2")).reading().value()).isEqualTo(3);
     }
 
     @Test

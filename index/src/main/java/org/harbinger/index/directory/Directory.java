@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
@@ -19,6 +20,7 @@ import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.Versions;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.calls.Futures;
@@ -47,6 +49,7 @@ public final class Directory implements Registry {
     private static final int SLICE_ROWS_PER_SERVER = 700;
 
     private final Host host;
+    private final Versions versions;
     private final ServerClock clock;
     private final MapCache map;
     private final ShardCalls shards;
@@ -61,6 +64,7 @@ public final class Directory implements Registry {
     /** Starts serving the directory's reads, and finishing the intents that others abandon. */
     public Directory(Host host, ServerClock clock, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
         this.host = host;
+        this.versions = rpc.versions();
         this.clock = clock;
         this.map = map;
         this.shards = shards;
@@ -117,7 +121,10 @@ public final class Directory implements Registry {
     @Override
     public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
         return map.serve(patience -> patience.retry(() -> CompletableFuture.completedFuture(sureMillis()))
-                .thenCompose(nowMillis -> pushes.push(readings, gateway, nowMillis, patience)));
+                .thenCompose(nowMillis -> {
+                    versions.require(ClusterVersion.PUSHED_READINGS);
+                    return pushes.push(readings, gateway, nowMillis, patience);
+                }));
     }
 
     @Override
@@ -389,14 +396,17 @@ public final class Directory implements Registry {
                 : patience.retry(map::refresh);
     }
 
-    private static void check(SensorWrite sensor, Topology topology) {
+    private void check(SensorWrite sensor, Topology topology) {
+        if (sensor.forbidsContact()) {
+            versions.require(ClusterVersion.PUSHED_READINGS);
+        }
         topology.requireKind(sensor.kind());
         if (!sensor.gateway().isEmpty() && topology.gateway(sensor.gateway()) == null) {
             throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");
         }
     }
 
-    private static void check(BackedUp row, Topology topology) {
+    private void check(BackedUp row, Topology topology) {
         check(row.sensor(), topology);
         requireSize(row.model(), MAX_MODEL_BYTES);
         row.checkModel();
