@@ -27,6 +27,7 @@ public final class Recorder implements Witness, Closeable {
     private final Path faultFile;
     private final DataOutputStream answers;
     private final DataOutputStream registry;
+    private final SecondLog seconds;
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("recorder").daemon().factory());
     private final Semaphore room = new Semaphore(MOST_WAITING);
@@ -38,11 +39,15 @@ public final class Recorder implements Witness, Closeable {
         faultFile = folder.resolve(FaultFile.NAME);
         answers = create(folder.resolve(name + EvidenceFile.ANSWERS), scenario, timeline);
         registry = create(folder.resolve(name + EvidenceFile.REGISTRY), scenario, timeline);
+        seconds = new SecondLog(folder.resolve(name + ".seconds.csv"), timeline);
     }
 
     @Override
     public void outcome(Outcome outcome) {
-        enqueue(answers, EvidenceFile.OUTCOME, () -> Codec.write(answers, outcome));
+        enqueue(answers, EvidenceFile.OUTCOME, () -> {
+            Codec.write(answers, outcome);
+            seconds.add(outcome);
+        });
     }
 
     @Override
@@ -70,7 +75,8 @@ public final class Recorder implements Witness, Closeable {
     public void close() throws IOException {
         writer.close();
         try (answers;
-                registry) {
+                registry;
+                seconds) {
             if (failure != null) {
                 throw failure;
             }

@@ -203,6 +203,7 @@ public final class Trial {
                 writes = http.await(Driver.play(world, schedule, traffic, models.models(), machines, recorder));
             }
             noteUse(Meter.Use.between(http.await(first), http.await(last)));
+            http.failures().forEach((cause, count) -> progress.accept(count + " searches failed with " + cause));
             ended("load");
             if (options.risingRate()) {
                 noteRate(new RisingRate(world, http, schedule, meter, recorder, progress)
