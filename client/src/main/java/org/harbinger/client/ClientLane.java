@@ -31,6 +31,7 @@ final class ClientLane {
     private final Caller caller;
     private final Holders holders;
     private final Throttle throttle = new Throttle();
+    private final SendPacer pacer;
 
     /** Whether answers cost so much to encode that it is worth a second server's time to take that from a crowded holder. */
     private final boolean overflows;
@@ -43,6 +44,7 @@ final class ClientLane {
         this.transport = transport;
         this.suspends = suspends;
         this.caller = new Caller(transport::monotonicNanos, transport::schedule, transport.random());
+        this.pacer = new SendPacer(transport);
         this.holders = new Holders(servers);
         servers.forEach(server -> links.add(new ServerLink(server, transport, caller, patienceNanos)));
         nextLink = random().nextInt(links.size());
@@ -71,6 +73,12 @@ final class ClientLane {
     }
 
     <T> CompletableFuture<T> call(ApiRequest<T> request) {
+        return request.kind() == ApiRequest.Kind.SEARCH && !closed
+                ? pacer.awaitTurn().thenCompose(heldNanos -> start(request, heldNanos))
+                : start(request, 0);
+    }
+
+    private <T> CompletableFuture<T> start(ApiRequest<T> request, long heldNanos) {
         if (closed) {
             return CompletableFuture.failedFuture(closedRefusal());
         }
@@ -84,7 +92,7 @@ final class ClientLane {
         if (turnedAway != null) {
             return CompletableFuture.failedFuture(turnedAway);
         }
-        return new HttpCall<>(this, request).send();
+        return new HttpCall<>(this, request, heldNanos).send();
     }
 
     long nowNanos() {
@@ -163,6 +171,7 @@ final class ClientLane {
     void close() {
         submit(() -> {
             closed = true;
+            pacer.releaseAll();
             caller.calls().forEach(call -> call.fail(closedRefusal()));
             return CompletableFuture.allOf();
         });

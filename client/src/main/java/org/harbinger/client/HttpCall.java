@@ -30,14 +30,15 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     /** It grows, in case it is the network that is slow. */
     private long greetingNanos = 1_000_000_000;
 
-    HttpCall(ClientLane lane, ApiRequest<T> request) {
+    /** {@code heldNanos} of its time have passed already. */
+    HttpCall(ClientLane lane, ApiRequest<T> request, long heldNanos) {
         super(
                 lane.caller(),
                 new Terms(
                         request.kind() == ApiRequest.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
                         request.waitNanos(),
                         SLOW_NANOS,
-                        request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS));
+                        (request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS) - heldNanos));
         this.lane = lane;
         this.request = request;
         this.tries = request.tries() == null ? new Tries() : request.tries();

@@ -25,6 +25,7 @@ public final class Caller {
     private final Set<Link> doubted = new LinkedHashSet<>();
 
     private boolean ticking;
+    private long tickDueNanos;
 
     public Caller(LongSupplier monotonicNanos, Timer timer, RandomGenerator random) {
         this.monotonicNanos = monotonicNanos;
@@ -71,6 +72,7 @@ public final class Caller {
     private void tickLater() {
         if (!ticking) {
             ticking = true;
+            tickDueNanos = nowNanos() + TICK_NANOS;
             timer.schedule(TICK_NANOS, this::tick);
         }
     }
@@ -78,8 +80,10 @@ public final class Caller {
     private void tick() {
         ticking = false;
         long nowNanos = nowNanos();
+        // A late tick means that this thread was busy or stopped, and so has not read what came since it was due.
+        long listenedNanos = nowNanos - Math.max(0, nowNanos - tickDueNanos);
         for (Link link : new ArrayList<>(doubted)) {
-            if (!link.tick(nowNanos)) {
+            if (!link.tick(nowNanos, listenedNanos)) {
                 doubted.remove(link);
             }
         }

@@ -151,8 +151,8 @@ public abstract class Link {
         }
     }
 
-    /** Says whether it needs more ticks. */
-    boolean tick(long nowNanos) {
+    /** Says whether it needs more ticks. Silence counts only up to {@code listenedNanos}. */
+    boolean tick(long nowNanos, long listenedNanos) {
         long sincePingNanos = nowNanos - pingSentNanos;
         if (cancelPing == null) {
             if (down && sincePingNanos > PING_PERIOD_WHILE_DOWN_NANOS) {
@@ -161,7 +161,7 @@ public abstract class Link {
         } else if (sincePingNanos > PING_TIMEOUT_NANOS) {
             cancelPing.run();
             cancelPing = null;
-        } else if (Math.min(sincePingNanos, nowNanos - heardNanos) > patienceNanos) {
+        } else if (Math.min(listenedNanos - pingSentNanos, listenedNanos - heardNanos) > patienceNanos) {
             setDown(true, nowNanos);
         }
         return down || cancelPing != null;
