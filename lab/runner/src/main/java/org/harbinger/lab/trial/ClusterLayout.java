@@ -45,9 +45,10 @@ public record ClusterLayout(
 
     /** The start of a command line that runs {@code harbinger} on this JDK, with the flags for {@code subcommand}. */
     List<String> harbinger(String subcommand, long heapMegabytes, List<String> jvmOptions) {
-        List<String> command = new ArrayList<>(
-                List.of(jdkTool("java"), "--enable-native-access=ALL-UNNAMED", "-Xmx" + heapMegabytes + "m"));
-        command.addAll(JvmFlags.of(subcommand, JAVA_HOME, jvmOptions));
+        List<String> options = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
+        options.addAll(jvmOptions);
+        List<String> command = new ArrayList<>(List.of(jdkTool("java"), "--enable-native-access=ALL-UNNAMED"));
+        command.addAll(JvmFlags.of(subcommand, JAVA_HOME, options));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
         return command;
     }

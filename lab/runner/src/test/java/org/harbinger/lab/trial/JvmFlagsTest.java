@@ -26,6 +26,23 @@ class JvmFlagsTest {
         assertThat(flags).filteredOn(flag -> flag.endsWith("GC")).containsExactly(collector);
     }
 
+    @ParameterizedTest
+    @CsvSource({"index, -Xmx1g", "index, -XX:MaxRAMPercentage=70", "trial, -Xmx1g", "load, -XX:MaxHeapSize=1g"})
+    void aHeapOfAChosenSizeIsAllTouchedAtTheStart(String command, String size) {
+        assertThat(JvmFlags.of(command, javaHome, List.of(size)))
+                .contains("-XX:+AlwaysPreTouch", "-XX:InitialRAMPercentage=100");
+    }
+
+    @Test
+    void aHeapOfNoChosenSizeIsReusedAndNotAllTaken() {
+        assertThat(JvmFlags.of("index", javaHome, List.of()))
+                .contains("-XX:ShenandoahGuaranteedGCInterval=5000")
+                .doesNotContain("-XX:+AlwaysPreTouch");
+        assertThat(JvmFlags.of("trial", javaHome, List.of()))
+                .contains("-XX:+AlwaysPreTouch", "-Xms4g", "-XX:SoftMaxHeapSize=4g")
+                .doesNotContain("-XX:InitialRAMPercentage=100");
+    }
+
     @Test
     void namingACollectorTurnsTheTuningOff() {
         assertThat(JvmFlags.of("index", javaHome, List.of("-XX:+UseG1GC")))
