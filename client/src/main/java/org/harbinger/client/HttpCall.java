@@ -38,7 +38,8 @@ final class HttpCall<T> extends Call<T, ServerLink> {
                         request.kind() == ApiRequest.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
                         request.waitNanos(),
                         SLOW_NANOS,
-                        (request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS) - heldNanos));
+                        (request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS)
+                                - heldNanos));
         this.lane = lane;
         this.request = request;
         this.tries = request.tries() == null ? new Tries() : request.tries();

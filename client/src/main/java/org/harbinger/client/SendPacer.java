@@ -88,8 +88,9 @@ final class SendPacer {
         overloadedUntilNanos = nowNanos + CALM_NANOS;
         held.removeFirst()
                 .turn
-                .completeExceptionally(new Refusal(
-                        Refusal.Code.OVER_QUOTA,
-                        "this client cannot read answers as fast as it is asked; give it more threads, or quicker callbacks"));
+                .completeExceptionally(
+                        new Refusal(
+                                Refusal.Code.OVER_QUOTA,
+                                "this client cannot read answers as fast as it is asked; give it more threads, or quicker callbacks"));
     }
 }
