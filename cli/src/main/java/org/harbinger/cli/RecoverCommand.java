@@ -1,5 +1,6 @@
 package org.harbinger.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.harbinger.index.map.OperatorTokens.NEW_TOKEN;
 
 import java.io.IOException;
@@ -9,8 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.PrivateFiles;
 import org.harbinger.server.Secrets;
@@ -62,15 +65,36 @@ final class RecoverCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        Optional<Path> own;
+        try {
+            own = recover();
+        } catch (CompletionException failure) {
+            if (ClusterOptions.isUnauthorized(failure) && !savedFiles().isEmpty()) {
+                // The status takes the same tokens as a recovery, and needs no majority.
+                System.err.println(savedTokenFor("/v1/status")
+                        .map(file -> "An earlier run has replaced the token. Run this again after: " + export(file))
+                        .orElse("No token that a run has saved as " + out + " is in force. If a run was cut short,"
+                                + " run this again with the token from before it."));
+            }
+            throw failure;
+        }
+        // A server carries on a request whose command was killed, so an earlier run's token may have won.
+        (own.isPresent() ? own : savedTokenFor("/v1/settings"))
+                .ifPresent(file -> System.out.println(
+                        "The new token is in force. Give it to everything that writes: " + export(file)));
+        return 0;
+    }
+
+    /** Gives the file of the token that this run has put in force, if it has. */
+    private Optional<Path> recover() throws IOException {
         // A survivor that restarts during a recovery is forced again, and so needs another token.
         for (int tokens = 0; ; tokens++) {
             try {
-                if (tokens == 0) {
-                    run(Map.of(LOST, lost));
-                } else {
-                    runWithNewToken();
+                if (tokens > 0) {
+                    return runWithNewToken();
                 }
-                return 0;
+                run(Map.of(LOST, lost));
+                return Optional.empty();
             } catch (CompletionException failure) {
                 boolean needsToken =
                         failure.getCause() instanceof Refusal refusal && NEW_TOKEN.equals(refusal.parameter());
@@ -81,33 +105,28 @@ final class RecoverCommand implements Callable<Integer> {
         }
     }
 
-    /** A token from an earlier run is never sent again, since the servers that are lost now may know it. */
-    private void runWithNewToken() throws IOException {
+    /** A token from an earlier run is never proposed again, since the servers that are lost now may know it. */
+    private Optional<Path> runWithNewToken() throws IOException {
         String token = Secrets.newOperatorToken();
-        Path file = unusedFile();
+        Path file = fileNumber(savedFiles().size() + 1);
         PrivateFiles.write(file, token + "\n");
         System.out.println("The map must be forced, which replaces the operator's token. Wrote the new one to " + file
                 + ". If this is cut short, keep both tokens, and run it again.");
-        boolean inForce;
         try {
-            inForce = run(Map.of(LOST, lost, NEW_TOKEN, token))
+            if (!run(Map.of(LOST, lost, NEW_TOKEN, token))
                     .path("new_token_in_force")
-                    .asBoolean();
+                    .asBoolean()) {
+                System.out.println("The token in " + file + " was not needed after all, and is not in force.");
+                return Optional.empty();
+            }
         } catch (CompletionException failure) {
             // If the reply was lost, the client's repeat bore a token that ended with the recovery.
             if (!ClusterOptions.isUnauthorized(failure) || !cluster().accepts(token, "GET", "/v1/settings", null)) {
                 throw failure;
             }
             System.out.println("The recovery has finished, but its report was lost; see status.");
-            inForce = true;
         }
-        if (inForce) {
-            System.out.println(
-                    "The new token is in force. Give it to everything that writes: export HARBINGER_TOKEN=$(cat " + file
-                            + ")");
-        } else {
-            System.out.println("The token in " + file + " was not needed after all, and is not in force.");
-        }
+        return Optional.of(file);
     }
 
     private JsonNode run(Map<String, Object> body) throws IOException {
@@ -121,13 +140,32 @@ final class RecoverCommand implements Callable<Integer> {
         return reply;
     }
 
-    /** A file that exists may hold the token that is in force. */
-    private Path unusedFile() {
-        Path file = out;
-        for (int number = 2; Files.exists(file); number++) {
-            file = out.resolveSibling(out.getFileName() + "." + number);
+    /** The newest saved file whose token the cluster takes for a GET of {@code path}. */
+    private Optional<Path> savedTokenFor(String path) throws IOException {
+        for (Path file : savedFiles().reversed()) {
+            String token =
+                    Files.isReadable(file) ? Files.readString(file, ISO_8859_1).strip() : "";
+            if (token.matches("\\p{Graph}+") && cluster().accepts(token, "GET", path, null)) {
+                return Optional.of(file);
+            }
         }
-        return file;
+        return Optional.empty();
+    }
+
+    /** Those of this and earlier runs, oldest first. None is ever overwritten, since any may hold the token in force. */
+    private List<Path> savedFiles() {
+        return IntStream.iterate(1, number -> number + 1)
+                .mapToObj(this::fileNumber)
+                .takeWhile(Files::exists)
+                .toList();
+    }
+
+    private Path fileNumber(int number) {
+        return number == 1 ? out : out.resolveSibling(out.getFileName() + "." + number);
+    }
+
+    private static String export(Path file) {
+        return "export HARBINGER_TOKEN=$(cat " + file + ")";
     }
 
     private ClusterOptions cluster() {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.harbinger.server.Secrets;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,11 +50,35 @@ class RecoverCommandTest {
         assertThat(output).contains("has finished", "The new token is in force");
     }
 
+    /** The server carries on a request whose command has been killed, so that run's token may be the one that wins. */
+    @Test
+    void shouldNameTheTokenThatAnEarlierRunPutInForce() throws IOException {
+        try (OneServer server = new OneServer(folder.resolve("server"))) {
+            Files.writeString(folder.resolve("new.token"), "of a run that came to nothing\n");
+            Files.writeString(folder.resolve("new.token.2"), server.token + "\n");
+            Files.writeString(folder.resolve("new.token.3"), Secrets.newOperatorToken() + "\n");
+            String advice = "export HARBINGER_TOKEN=$(cat " + folder.resolve("new.token.2") + ")";
+
+            assertThat(run(0, server.url, server.token)).contains("is in force", advice);
+            assertThat(run(1, server.url, Secrets.newOperatorToken())).contains(advice);
+        }
+    }
+
+    @Test
+    void shouldAskForTheOldTokenIfNoEarlierRunHasReplacedIt() throws IOException {
+        try (OneServer server = new OneServer(folder.resolve("server"))) {
+            String unused = Secrets.newOperatorToken();
+            Files.writeString(folder.resolve("new.token"), unused + "\n");
+
+            assertThat(run(1, server.url, unused)).contains("the token from before");
+        }
+    }
+
     @Test
     void shouldMakeNoTokenIfTheMapIsNotForced() throws IOException {
         try (OneServer server = new OneServer(folder.resolve("server"))) {
-            assertThat(run(server.url, server.token)).doesNotContain("token");
-            assertThat(run(server.url, "", "--credentials=" + folder.resolve("server")))
+            assertThat(run(0, server.url, server.token)).doesNotContain("token");
+            assertThat(run(0, server.url, "", "--credentials=" + folder.resolve("server")))
                     .doesNotContain("token");
         }
         assertThat(folder.resolve("new.token")).doesNotExist();
@@ -65,7 +90,7 @@ class RecoverCommandTest {
         server.createContext("/", exchange -> answer(exchange, left.removeFirst()));
         server.start();
         try {
-            return run("http://127.0.0.1:" + server.getAddress().getPort(), "old");
+            return run(0, "http://127.0.0.1:" + server.getAddress().getPort(), "old");
         } finally {
             server.stop(0);
         }
@@ -89,13 +114,13 @@ class RecoverCommandTest {
         exchange.close();
     }
 
-    private String run(String url, String token, String... more) throws IOException {
+    private String run(int exitCode, String url, String token, String... more) throws IOException {
         String[] words = Stream.concat(
                         Stream.of("servers", "recover", "--url", url, "--out=" + folder.resolve("new.token")),
                         Stream.of(more))
                 .toArray(String[]::new);
         try (Launched command = new Launched(Map.of("HARBINGER_TOKEN", token), words)) {
-            assertThat(command.awaitExit()).as(command::output).isZero();
+            assertThat(command.awaitExit()).as(command::output).isEqualTo(exitCode);
             return command.output();
         }
     }
