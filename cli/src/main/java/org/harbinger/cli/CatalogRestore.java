@@ -94,32 +94,38 @@ final class CatalogRestore {
     }
 
     /**
-     * The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. A new cluster
-     * cannot know which were revoked after the backup, so all that it now has from there are named, on every run.
+     * Lines that name every key which {@link #run} may bring back. A new cluster cannot know which were revoked after the
+     * backup. Show them first, since a run can be stopped at any moment and then abandoned.
      */
+    List<String> warningAboutKeys() {
+        if (isOwn() || saved.keys().isEmpty()) {
+            return List.of();
+        }
+        String names = saved.keys().stream().map(BackupFile.Key::name).collect(Collectors.joining(", "));
+        return List.of(
+                "Restoring these keys, unless they were revoked or replaced in this cluster: " + names + ".",
+                "Any that the old cluster revoked or replaced after the backup works again."
+                        + " Revoke it with: harbinger keys revoke NAME");
+    }
+
+    /** The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. */
     private void restoreKeys(Catalog present) {
-        List<String> restored = new ArrayList<>();
         List<String> leftOut = new ArrayList<>();
         for (BackupFile.Key key : saved.keys()) {
-            if (!isOwn()
+            if (present.keys().stream()
+                    .anyMatch(here ->
+                            here.name().equals(key.name()) && here.secretHash().equals(key.secretHash()))) {
+                continue;
+            }
+            boolean taken = !isOwn()
                     && operator.call("POST", "/v1/restores/current/keys", key)
                                     .join()
                                     .path("saved")
                                     .asInt()
-                            == 1) {
-                restored.add(key.name());
-            } else if (present.keys().stream().noneMatch(here -> here.name().equals(key.name()))) {
+                            == 1;
+            if (!taken) {
                 leftOut.add(key.name());
-            } else if (!isOwn()
-                    && present.keys().stream()
-                            .anyMatch(here -> here.secretHash().equals(key.secretHash()))) {
-                restored.add(key.name()); // An earlier run brought it, and its quota has been changed since.
             }
-        }
-        if (!restored.isEmpty()) {
-            notes.add("Restored the keys: " + String.join(", ", restored) + ".");
-            notes.add("Any of them that was revoked or replaced after the backup works again."
-                    + " Revoke it with: harbinger keys revoke NAME");
         }
         note("Left out the keys that were revoked or replaced here", leftOut);
     }

@@ -115,6 +115,7 @@ final class RestoreCommand implements Runnable {
             Pipeline steps) {
         RestoreBasis basis = steps.run(() -> Wholeness.basisOf(operator));
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
+        catalog.warningAboutKeys().forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
         steps.run(() -> operator.call("POST", "/v1/restores", Map.of("highest_seq", survey.highestSeq()))
                 .join());

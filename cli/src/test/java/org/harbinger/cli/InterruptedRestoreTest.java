@@ -191,6 +191,32 @@ class InterruptedRestoreTest {
         }
     }
 
+    /** The operator may abandon such a restore, and then no later run names the keys. */
+    @Test
+    void aRestoreThatStopsHasNamedTheKeysThatItBroughtBack() throws IOException {
+        Path withKeys = folder.resolve("keys.jsonl.gz");
+        putKey(old, "first-app");
+        putKey(old, "second-app");
+        BackupCommand.save(old.operator, withKeys);
+        try (OneServer spare = new OneServer(folder.resolve("spare"));
+                Meddler proxy = new Meddler(spare, _ -> keysOf(spare).isEmpty() ? Fate.PASSED : Fate.UNAUTHORIZED);
+                Launched restore = new Launched(
+                        Map.of("HARBINGER_TOKEN", spare.token, "HARBINGER_URL", proxy.url),
+                        "restore",
+                        withKeys.toString())) {
+            assertThat(restore.awaitExit()).as(restore::output).isOne();
+
+            assertThat(keysOf(spare)).containsExactly("first-app");
+            assertThat(restore.output()).contains("first-app", "keys revoke");
+        }
+    }
+
+    private static List<String> keysOf(OneServer server) {
+        return BackupCommand.catalogOf(server.operator).keys().stream()
+                .map(BackupFile.Key::name)
+                .toList();
+    }
+
     private static void putKey(OneServer server, String name) {
         server.operator
                 .call("PUT", "/v1/keys/" + name, Map.of("queries_per_s", 9))
