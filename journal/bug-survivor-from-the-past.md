@@ -87,3 +87,21 @@ On three real servers, a recovery was killed together with its survivor just aft
 **What can still lose a write.** All of these must hold: the writer still uses a token from before the recovery; the lost servers start on their folders while every server that went on is silent; and it is case 1a, 2 or 3.
 Such a writer got only 401s from the recovered cluster, so it has been failing since the recovery. Case 1a is new in this list, since a recovery beside read-only credentials used to be refused.
 In the same cases the old cluster answers searches from its old data, and spends budgets beside the other.
+
+## An independent check
+
+On three real servers, two were killed and the recovery was interrupted at several steps.
+
+**A second run did not name the token that was in force.** The command was killed during its silent wait of 35 s, as an impatient operator would, and run again with the old token. The server had carried on with the first request, so `recovered.token` won.
+The second run exited with 0, and said only that `recovered.token.2` was not in force. The old token was dead, and the one that worked belonged to a run that seemed to have failed. A third run said "that is not the operator's token", and so did an early run with the new token.
+
+Stopping the recovery when its caller hangs up would not be enough, since the hang-up can come just after the token is saved. So the command now tries the files that its runs have saved, and names the one that works, both after a success and after a 401.
+It only reads the status or the settings with them, and never forces anything with a token that the operator did not give it. `RecoverCommandTest` has both cases.
+
+**What held.**
+
+- The survivor was killed just after the token was replaced, while the command went on. The command finished with a further token, and named it. Both earlier tokens then got a 401, also after another restart of the survivor.
+- The lost servers then returned on their folders. All three refused the old token, and had all 50 sensors.
+- A key that was revoked before the loss got a 401 at every step, and a good key a 200.
+
+**The changed tests.** The two former expected failures, and the test with read-only credentials, now require less: only that nothing is acknowledged to the *new* token. That is what the design promises, and the limit is stated above.

@@ -31,3 +31,19 @@ But every cluster that grew from the tutorial would then stay a server short aft
 **Deleted.** `Creation`, the mark's reader and writer, `NodeConfig.clusterId`, `Roster.expect`, and the unit's `ReadWritePaths`.
 
 **Tests.** `CreationTest` runs a real server with read-only credentials through a creation, a restart and a new disk. `NewClusterTest` has the refusals. The check's script now passes.
+
+## An independent check
+
+Three real servers ran as an unprivileged user, with read-only credentials. No attempt made two clusters.
+
+| Attempt | Result |
+|---|---|
+| A seed is paused | A 503 that names it, after 11 s. Nothing was created when it woke. |
+| The request goes to all three at once | One cluster. Each says that it created it. |
+| The server is killed 0.25 s into the request, and is asked again | One cluster |
+| A founder without seeds is wiped while its cluster runs, and is told to create | A 409, and it joins its cluster |
+| The server or a seed is killed **and wiped** about half a second into the request | No cluster. All three refuse further requests, since they have taken the id of a cluster whose map was never written. |
+
+The last row loses nothing, but takes emptying every folder, which the manual now says. It was not changed: a server that has an id and no map may also have just been called by a real cluster, and must not create a second.
+
+`CreationTest` is as strict as before, except for the case under "What was given up", which no test holds now.

@@ -8,6 +8,8 @@ import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.harbinger.index.map.ApiKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server that follows the map is held up in part. Its other loops run, and no link is cut. */
 class StalledMapFollowerTest {
@@ -50,6 +52,47 @@ class StalledMapFollowerTest {
         for (int look = 0; look < 600; look++) {
             cluster.sim.runFor(Duration.ofMillis(100));
             assertThat(takesKey()).isTrue();
+        }
+    }
+
+    /** The loops run behind queries and other programs, so a busy machine can starve them while nothing is wrong. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void shouldGoOnTakingKeysThroughAStallInWhichTheMapDoesNotChange(int servers) {
+        TestCluster busy = new TestCluster(2, servers);
+        busy.settle();
+        busy.runSeconds(10);
+        for (String server : busy.running()) {
+            busy.machine(server).stallLastLoop(Duration.ofMillis(1_200));
+
+            for (int look = 0; look < 500; look++) {
+                busy.sim.runFor(Duration.ofMillis(10));
+                assertThat(busy.node(server).isMapStalled())
+                        .as("%s after %d ms", server, 10 * look)
+                        .isFalse();
+            }
+        }
+    }
+
+    /** It may lead the map, follow it, or have no replica of it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1", "s2", "s3", "s4"})
+    void shouldNotLetTheMapsConfirmationHideARevocation(String stalled) {
+        TestCluster busy = new TestCluster(2, 5);
+        busy.settle();
+        busy.await(busy.admin().putKey(new ApiKey("app", "hash", 5)));
+        busy.machine(stalled).stallLastLoop(Duration.ofSeconds(8));
+        busy.runSeconds(1);
+
+        busy.await(busy.node(stalled.equals("s0") ? "s1" : "s0").admin().deleteKey("app"));
+        busy.runSeconds(1);
+
+        IndexNode node = busy.node(stalled);
+        for (int look = 0; look < 1_000; look++) {
+            assertThat(node.isMapStalled() || node.topology().key("app") == null)
+                    .as("after %d ms", 1_000 + 10 * look)
+                    .isTrue();
+            busy.sim.runFor(Duration.ofMillis(10));
         }
     }
 

@@ -49,7 +49,8 @@ class GatekeeperTest {
     }
 
     @Test
-    void shouldSendKeysElsewhereWhileItsMapLoopIsStalled() {
+    void shouldSendKeysElsewhereWhileItsMapLoopIsStalledAndNobodyConfirmsItsCopy() {
+        sim.network().isolate(machines.getFirst());
         machines.getFirst().stallLastLoop(Duration.ofSeconds(2));
         sim.runFor(Duration.ofSeconds(1));
 

@@ -1,5 +1,6 @@
 package org.harbinger.index.map;
 
+import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.runtime.Clock;
@@ -8,11 +9,14 @@ import org.harbinger.runtime.Loop;
 
 /**
  * Notices when the loops that bring this server news of the map are held up, while its others go on serving. It sends a task
- * along the same way as the news, again and again. It asks nothing of other servers, so a map that has no majority, or a
- * cut link, is no stall. Thread-safe.
+ * along the same way as the news, again and again. That needs no other server, so a map that has no majority, or a cut link,
+ * is no stall. While the tasks are late, it also asks the map's group, since a stall in which nothing changed does no harm.
+ * Thread-safe.
  */
 public final class MapLoopWatch {
     private static final long PERIOD_NANOS = 100_000_000;
+
+    private static final long LATE_NANOS = 350_000_000;
 
     /** A change to a key applies everywhere within a second, of which some is left for the network and the disk. */
     private static final long STALLED_NANOS = 750_000_000;
@@ -22,31 +26,33 @@ public final class MapLoopWatch {
     private final MapCache map;
     private final Replicas replicas;
 
-    /** When the last task that got through was sent. */
-    private volatile long passedNanos;
+    /** No news from before this time is waiting on this server. */
+    private final AtomicLong passedNanos;
 
     public MapLoopWatch(Host host, MapCache map, Replicas replicas) {
         this.clock = host.clock();
         this.network = host.networkLoop();
         this.map = map;
         this.replicas = replicas;
-        this.passedNanos = clock.monotonicNanos();
+        this.passedNanos = new AtomicLong(clock.monotonicNanos());
         network.schedule(PERIOD_NANOS, this::send);
     }
 
     /** Whether a change may have been waiting on this server for most of a second. */
     public boolean isStalled() {
-        return clock.monotonicNanos() - passedNanos > STALLED_NANOS;
+        return clock.monotonicNanos() - passedNanos.get() > STALLED_NANOS;
     }
 
     private void send() {
+        network.schedule(PERIOD_NANOS, this::send);
         long sentNanos = clock.monotonicNanos();
+        Runnable pass = () -> passedNanos.updateAndGet(last -> sentNanos - last > 0 ? sentNanos : last);
         Group replica = replicas.local(Topology.MAP_GROUP);
         Loop applying = replica == null ? map.loop() : replica.loop();
-        applying.execute(() -> map.loop().execute(() -> {
-            passedNanos = sentNanos;
-            // After a stall the next goes at once, behind whatever has piled up.
-            network.schedule(Math.max(0, sentNanos + PERIOD_NANOS - clock.monotonicNanos()), this::send);
-        }));
+        applying.execute(() -> map.loop().execute(pass));
+        if (sentNanos - passedNanos.get() > LATE_NANOS) {
+            // Neither needs this server's state loops, unless its replica has a change left to apply.
+            var _ = (replica != null && replica.isSound() ? replica.confirmRead() : map.refresh()).thenRun(pass);
+        }
     }
 }
