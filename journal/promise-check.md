@@ -3,7 +3,7 @@
 An independent check, by a model that wrote none of the product, holds real processes to a saved list of 78 promises (P1 to P78), taken from the brief and the
 documents of aa481e6. Servers with default settings, the field and the Java client each run in a process of their own, on one machine. Python clients
 record all that they send and get back while servers are killed, paused, cut off, wiped and lost. The list and the driver are kept outside this repository.
-[promise-check.patch](promise-check.patch) has the changes to the driver: apply it to a copy with `patch -p1`.
+The driver and the checker are in [lab/promises](../lab/promises/README.md).
 
 ## The runs
 
