@@ -36,6 +36,12 @@ record Uplinks(@Nullable UplinkSchedules schedules) {
         return inTime ? nextMillis + GRACE_MILLIS - evidenceAtMillis : dueMillis;
     }
 
+    /** The sensor's pushes for each poll, up to 1. */
+    double perPoll(int slot, double pollSeconds, long nowMillis) {
+        long periodMillis = schedules == null ? 0 : schedules.periodMillis(slot, nowMillis);
+        return periodMillis == 0 ? 0 : Math.min(1, 1000 * pollSeconds / (double) periodMillis);
+    }
+
     private long nextMillis(int slot, long fromMillis) {
         return schedules == null ? UplinkSchedules.NONE : schedules.nextMillis(slot, fromMillis);
     }

@@ -103,6 +103,11 @@ public final class UplinkSchedules {
         return spanned <= 1 + MOST_LOST ? lastMillis + spanned * periodMillis : NONE;
     }
 
+    /** The sensor's period while pushes are expected of it, and otherwise 0. */
+    public long periodMillis(int slot, long nowMillis) {
+        return nextMillis(slot, nowMillis) == NONE ? 0 : periods.get(slot);
+    }
+
     private static long jitterMillis(long periodMillis) {
         return LEAST_JITTER_MILLIS + periodMillis / PERIODS_A_JITTER;
     }

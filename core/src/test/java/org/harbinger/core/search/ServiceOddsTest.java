@@ -22,7 +22,7 @@ class ServiceOddsTest implements ShardSearch.Odds {
 
     private final SensorTable table = new SensorTable(0);
     private final int slot = table.add(Sensor.of("d", "k", "g", 0, 0), 1);
-    private final ShardSearch search = new ShardSearch(table, new ServiceOdds(table, this));
+    private final ShardSearch search = new ShardSearch(table, new ServiceOdds(table, this, _ -> 12));
 
     ServiceOddsTest() {
         table.setReading(slot, 12, 1, READ_MILLIS, 0);
@@ -62,6 +62,15 @@ class ServiceOddsTest implements ShardSearch.Odds {
         assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
         assertThat(rows.probability(0)).isEqualTo(most);
         assertThat(rows.ageSeconds(0)).isEqualTo(ageSeconds);
+    }
+
+    @Test
+    void aPushThatHasYetToBeShownHoldsTheForecastInThePlaceOfTheReading() {
+        table.setReading(slot, 25, 1, READ_MILLIS - 1_000, 0);
+        table.setFlag(slot, SensorTable.PUSH_WAITING, true);
+
+        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 1_000))
+                .isEqualTo(0.49f);
     }
 
     @Test

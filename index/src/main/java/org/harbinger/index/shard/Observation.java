@@ -8,7 +8,7 @@ import org.harbinger.core.table.TimeInterval;
  * @param value one that the sensor can have measured, or NaN if it is out of service
  * @param when where it may lie among the dates of other observations. A radio's unknown delay widens this.
  * @param dateMillis the date that it is stored with, which never makes it too young; {@link Long#MIN_VALUE} if its age is unknown
- * @param heardMillis when a server asked for it, or else first heard of it
+ * @param heardMillis a time that had surely come when it was applied, by which a date in the future is told
  */
 record Observation(Source source, double value, TimeInterval when, long dateMillis, long heardMillis) {
     enum Source {

@@ -127,6 +127,9 @@ final class Pushes {
      * @param sampled whether it would have come whatever its value. The forecasts are trained on no other.
      */
     static boolean take(ShardState state, int slot, Observation seen, boolean sampled) {
+        if (seen.source() == Source.PUSHED && yieldsToReport(state, slot, seen)) {
+            return false;
+        }
         if (seen.isOutOfService()) {
             return takeOutOfService(state, slot, seen);
         }
@@ -139,18 +142,44 @@ final class Pushes {
         } else {
             state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());
         }
-        boolean waits = awaitsContact(state, slot, seen.heardMillis())
-                || (verifies(state, slot, seen.heardMillis()) && seen.value() == state.table.value(slot));
-        if (waits) {
+        boolean confirms = verifies(state, slot, seen.heardMillis()) && seen.value() == state.table.value(slot);
+        if (confirms || awaitsContact(state, slot, seen.heardMillis())) {
             Observations.storeInService(state.table, slot);
             state.pushNumbers.setWaiting(slot, true);
-            if (seen.value() != state.table.value(slot)) {
+            if (!confirms) {
                 state.unvouch(slot);
             }
         } else {
             Observations.storeReading(state, slot, seen.value(), nextSeq(state, slot), seen.dateMillis(), 0);
         }
         return true;
+    }
+
+    /**
+     * Says whether a push must give way to the sensor's last report, which was made seconds after its reading's cautious date. If the
+     * gateway was unsure of the report's age, nothing may show which came first.
+     */
+    private static boolean yieldsToReport(ShardState state, int slot, Observation seen) {
+        long earliestMillis = Observations.readingMillis(state, slot, seen) + Observations.SLOWEST_RADIO_MILLIS;
+        HeldArm arm = state.arms.get(slot);
+        if (arm == null || !arm.byReport()) {
+            return state.table.seq(slot) > state.highestSeq(slot) && seen.dateMillis() <= earliestMillis;
+        }
+        if (seen.dateMillis() > arm.wordMillis()) {
+            return false;
+        }
+        boolean unordered = seen.dateMillis() > earliestMillis;
+        boolean differs = seen.value() != state.table.value(slot);
+        if (unordered && differs) {
+            trustNeither(state, slot);
+        }
+        return !unordered || differs;
+    }
+
+    /** Leaves a sensor unchecked until its next value, since two that differ may have come in either order. */
+    static void trustNeither(ShardState state, int slot) {
+        state.table.setFlag(slot, SensorTable.OUTDATED, true);
+        state.pushNumbers.setWaiting(slot, false);
     }
 
     /** Call it once a charge has closed, and its arm is known. */
@@ -167,9 +196,9 @@ final class Pushes {
 
     private static void show(ShardState state, int slot) {
         Forecaster forecaster = state.contents.forecaster();
-        state.pushNumbers.setWaiting(slot, false);
         state.table.setReading(
                 slot, forecaster.lastValue(slot), nextSeq(state, slot), forecaster.lastReadMillis(slot), 0);
+        state.pushNumbers.setWaiting(slot, false);
     }
 
     private static long nextSeq(ShardState state, int slot) {

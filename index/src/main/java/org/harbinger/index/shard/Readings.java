@@ -6,6 +6,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -45,7 +46,8 @@ public final class Readings {
         SensorTable table = state.table;
         long askedMillis = charge.getChargedAtMs();
         state.stays.correct(slot, askedMillis);
-        Observation seen = ifUsable(state, slot, close, answerIn(close, askedMillis));
+        Observation seen =
+                ifUsable(state, slot, close, answerIn(close, askedMillis, latestKnownMillis(state, slot, askedMillis)));
         if (seen != null && isOvertaken(state, slot, seen)) {
             planner.onRepeat(slot, askedMillis);
         } else if (seen == null || seen.isOutOfService()) {
@@ -90,7 +92,7 @@ public final class Readings {
         if (report.getRules() <= ReleasedReadings.LAST_RULES) {
             return ReleasedReadings.learnReport(state, slot, report, heardMillis);
         }
-        Observation seen = ifUsable(state, slot, report, reportIn(report, heardMillis));
+        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
         if (seen != null && isOvertaken(state, slot, seen)) {
             return false;
         }
@@ -102,16 +104,26 @@ public final class Readings {
         state.contents.planner().onReport(slot, seen.value(), madeMillis);
         state.armedOdds.test(slot, seen.value(), madeMillis, true);
         long takenMillis = Math.max(seen.dateMillis(), Observations.readingMillis(state, slot, seen) + 1);
-        if (madeMillis > Observations.historyMillis(state, slot, seen)) {
-            state.contents.forecaster().observe(slot, seen.value(), takenMillis);
+        Forecaster forecaster = state.contents.forecaster();
+        long historyMillis = Observations.historyMillis(state, slot, seen);
+        // Its gateway is unsure of its age, so a push may have come before it or after.
+        boolean unordered = state.pushNumbers.isWaiting(slot)
+                && historyMillis >= seen.dateMillis() + SLOWEST_RADIO_MILLIS
+                && historyMillis < madeMillis;
+        boolean disputed = unordered && forecaster.lastValue(slot) != seen.value();
+        if (madeMillis > historyMillis && !unordered) {
+            forecaster.observe(slot, seen.value(), takenMillis);
         }
         Observations.storeReading(state, slot, seen.value(), report.getSeq(), takenMillis, 0);
+        if (disputed) {
+            Pushes.trustNeither(state, slot);
+        }
         return true;
     }
 
     /** Takes a report whose number a push has passed, if it is surely later than all that is known. */
     static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
-        Observation seen = ifUsable(state, slot, report, reportIn(report, heardMillis));
+        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
         if (seen != null) {
             Pushes.take(state, slot, seen, false);
         }
@@ -138,24 +150,35 @@ public final class Readings {
     }
 
     /** A stored sample's age counts back from before its probe. So its date may be early, as may the one that it is compared with. */
-    private static Observation answerIn(Close close, long askedMillis) {
+    private static Observation answerIn(Close close, long askedMillis, long nowMillis) {
         if (close.getEnding() == Ending.ENDING_READING) {
-            return observation(
-                    Source.MEASURED_ON_REQUEST, close, TimeInterval.at(askedMillis), askedMillis, askedMillis);
+            return observation(Source.MEASURED_ON_REQUEST, close, TimeInterval.at(askedMillis), askedMillis, nowMillis);
         }
         long dateMillis = askedMillis - close.getAgeMs();
         TimeInterval when = new TimeInterval(dateMillis - SLOWEST_RADIO_MILLIS, dateMillis + SLOWEST_RADIO_MILLIS);
-        return observation(Source.STORED, close, when, dateMillis, askedMillis);
+        return observation(Source.STORED, close, when, dateMillis, nowMillis);
     }
 
     /** No probe times a report's journey, so its date allows for the slowest radio. */
-    private static Observation reportIn(Close report, long heardMillis) {
+    private static Observation reportIn(ShardState state, int slot, Close report, long heardMillis) {
         long madeMillis = madeMillis(report, heardMillis);
         long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
         // In doubt a sensor is taken out of service, since that never makes it a match.
         long latestMillis = madeMillis + (isOutOfService(report) ? SLOWEST_RADIO_MILLIS : 0);
         return observation(
-                Source.REPORTED, report, new TimeInterval(dateMillis, latestMillis), dateMillis, heardMillis);
+                Source.REPORTED,
+                report,
+                new TimeInterval(dateMillis, latestMillis),
+                dateMillis,
+                latestKnownMillis(state, slot, heardMillis));
+    }
+
+    /**
+     * An answer's entry does not say when it was logged, which may be long after it was asked for. A push that came in between must not
+     * be taken for one from a clock that was ahead.
+     */
+    private static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
+        return Math.max(heardMillis, state.uplinks.lastMillis(slot));
     }
 
     private static Observation observation(

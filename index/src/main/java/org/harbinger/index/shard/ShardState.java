@@ -87,14 +87,14 @@ public final class ShardState {
         Kind kind = KindSpecs.kind(kindSpec);
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
-        pushNumbers = new PushNumbers(header.getRows());
+        pushNumbers = new PushNumbers(table, header.getRows());
         uplinks = new UplinkSchedules(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
         armedOdds = new ArmedOdds(kind, arms, forecaster);
         if (header.getArmUnreliability() > 0) {
             armedOdds.setUnreliability(header.getArmUnreliability());
         }
-        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, armedOdds));
+        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, armedOdds, forecaster::lastValue));
         search.evidence().setStretch(armedOdds);
         Planner planner = new Planner(kind, table, forecaster, search, random);
         planner.setExposure(armedOdds::exposureMillis);

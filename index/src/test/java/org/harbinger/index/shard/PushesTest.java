@@ -31,6 +31,8 @@ import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One dock's pushes, among its probes and reports. */
 class PushesTest {
@@ -175,6 +177,55 @@ class PushesTest {
         assertShown(7, seq + 2);
         assertThat(table().sentTickMillis(slot())).isZero();
         assertThat(charge()).isEqualTo(seq + 3);
+    }
+
+    @Test
+    void anAnswerThatWasHeldUpReplacesNoLaterPush() {
+        long seq = charge();
+        nowMillis += 120_000;
+        push(4, 0);
+
+        answer(seq, 7);
+
+        assertShown(4, seq + 1);
+        assertThat(forecaster().lastValue(slot())).isEqualTo(4);
+    }
+
+    @Test
+    void oneFromJustBeforeAReportDoesNotReplaceIt() {
+        report(arm() + 1, 20);
+
+        assertThat(push(4, -2_000)).isEqualTo(PUSH_FATE_KNOWN);
+
+        assertThat(forecaster().lastValue(slot())).isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatMayBeBeforeOrAfterAReportOfAnotherValueLeavesNoEvidence(boolean arrivesFirst) {
+        long seq = arm();
+        if (arrivesFirst) {
+            push(4, -1_000);
+        }
+        report(close(seq + 1, 20).setDoubtMs(30_000));
+        push(4, -1_000);
+        assertThat(state.contents.search().evidence().atMillis(slot())).isEqualTo(Long.MIN_VALUE);
+
+        nowMillis += 1_000;
+        push(5, 0);
+
+        assertThat(state.contents.search().evidence().atMillis(slot())).isEqualTo(nowMillis);
+    }
+
+    /** With the old reading's tick and the push's age, the planner would take the budget for spent for ever. */
+    @Test
+    void oneThatWaitsBehindAnArmTakesTheOldReadingsTickAndHoldsTheForecast() {
+        arm();
+
+        push(7, 0);
+
+        assertThat(table().sentTickMillis(slot())).isZero();
+        assertThat(table().has(slot(), SensorTable.PUSH_WAITING)).isTrue();
     }
 
     @Test
@@ -339,10 +390,13 @@ class PushesTest {
     }
 
     private void report(long seq, double value) {
+        report(close(seq, value));
+    }
+
+    private void report(Close.Builder report) {
         contacts(Contacts.newBuilder()
                 .addCrossings(Crossing.newBuilder()
-                        .setReport(close(seq, value)
-                                .setEnding(Ending.ENDING_STALE_READING)
+                        .setReport(report.setEnding(Ending.ENDING_STALE_READING)
                                 .setAgeMs(0)
                                 .setHeld(Held.HELD_ARMED))
                         .setGateway("g")
