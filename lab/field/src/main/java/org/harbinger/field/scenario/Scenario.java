@@ -65,7 +65,11 @@ public record Scenario(
     }
 
     public Scenario withMaxAgeSeconds(int seconds) {
-        return withCity(city.with(city.sensors(), city.mix(), OptionalInt.of(seconds)));
+        return withCity(city.with(city.sensors(), city.mix(), city.uplinks(), OptionalInt.of(seconds)));
+    }
+
+    public Scenario withUplinks(UplinkSpec uplinks) {
+        return withCity(city.with(city.sensors(), city.mix(), uplinks, city.maxAgeSeconds()));
     }
 
     private Scenario withCity(CitySpec other) {
@@ -100,6 +104,7 @@ public record Scenario(
                         mix.stream()
                                 .map(kind -> new KindShare(kind.kind(), kind.share() / share))
                                 .toList(),
+                        city.uplinks(),
                         city.maxAgeSeconds()))
                 .withLines(line -> kept.contains(line.kind()))
                 .withEvents(events.stream()
@@ -153,9 +158,10 @@ public record Scenario(
             WeakBatteries weakBatteries,
             Map<String, Double> reporting,
             Firmware firmware,
+            UplinkSpec uplinks,
             int places,
             OptionalInt maxAgeSeconds) {
-        private CitySpec with(int newSensors, List<KindShare> newMix, OptionalInt newMaxAge) {
+        private CitySpec with(int newSensors, List<KindShare> newMix, UplinkSpec newUplinks, OptionalInt newMaxAge) {
             return new CitySpec(
                     newSensors,
                     gateways,
@@ -167,9 +173,15 @@ public record Scenario(
                     weakBatteries,
                     reporting,
                     firmware,
+                    newUplinks,
                     places,
                     newMaxAge);
         }
+    }
+
+    /** The share of the sensors that send their values by themselves, and how often. */
+    public record UplinkSpec(double share, long everyMillis) {
+        public static final UplinkSpec NONE = new UplinkSpec(0, 3_600_000);
     }
 
     /** What a sensor that reports can do. */

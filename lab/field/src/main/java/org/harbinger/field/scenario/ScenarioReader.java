@@ -105,6 +105,7 @@ final class ScenarioReader {
                 "recorded_day",
                 "weak_batteries",
                 "reporting",
+                "uplinks",
                 "firmware");
         Section mix = city.section("mix");
         List<KindShare> shares =
@@ -129,6 +130,7 @@ final class ScenarioReader {
                 weakBatteries(city),
                 byKind(city, "reporting", mix.keys(), (shareOf, kind) -> shareOf.number(kind, 0, 1)),
                 city.has("firmware") ? city.constant("firmware", Scenario.Firmware.values()) : Scenario.Firmware.FULL,
+                uplinks(city),
                 Math.ceilDiv(sensors, SENSORS_PER_PLACE),
                 OptionalInt.empty());
     }
@@ -141,6 +143,18 @@ final class ScenarioReader {
             section.keys().forEach(kind -> values.put(kind, value.apply(section, kind)));
         }
         return Collections.unmodifiableMap(values);
+    }
+
+    private static Scenario.UplinkSpec uplinks(Section city) {
+        if (!city.has("uplinks")) {
+            return Scenario.UplinkSpec.NONE;
+        }
+        Section uplinks = city.section("uplinks").allowing("share", "every");
+        long everyMillis = uplinks.positiveMillis("every");
+        if (everyMillis < 1_000 || everyMillis > 86_400_000) {
+            throw uplinks.error("every", "must be from 1s to 1d");
+        }
+        return new Scenario.UplinkSpec(uplinks.number("share", 0, 1), everyMillis);
     }
 
     private static WeakBatteries weakBatteries(Section city) {

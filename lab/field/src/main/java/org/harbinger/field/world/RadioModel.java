@@ -33,18 +33,24 @@ public final class RadioModel {
 
     /** Transmits to a sensor. It takes its reading when the request arrives, even if the reply is then held up. */
     public ContactOutcome contact(int sensor, long timeMillis) {
-        return draw(sensor, timeMillis, luck.stream(sensor, timeMillis));
+        return draw(sensor, timeMillis, 0.5, luck.stream(sensor, timeMillis));
     }
 
     /** The fate of a report, in a probe's terms: the report is the request, and its acknowledgement the reply. */
     ContactOutcome report(int sensor, long timeMillis) {
-        return draw(sensor, timeMillis, luck.stream(~sensor, timeMillis));
+        return draw(sensor, timeMillis, 0.5, luck.stream(~sensor, timeMillis));
     }
 
-    private ContactOutcome draw(int sensor, long timeMillis, SplittableRandom random) {
+    /** The fate of a reading that a sensor takes, and sends by itself. */
+    ContactOutcome uplink(int sensor, long timeMillis) {
+        return draw(sensor, timeMillis, 0, luck.stream(Long.MIN_VALUE + sensor, timeMillis));
+    }
+
+    /** The reading is taken when {@code sampledAt} of the delay has passed. */
+    private ContactOutcome draw(int sensor, long timeMillis, double sampledAt, SplittableRandom random) {
         double latency = spec.medianMillis() * StrictMath.exp(sigma * random.nextGaussian());
         int delayMillis = (int) Math.clamp(latency, 1, LONGEST_DELAY_MILLIS);
-        double value = truth.value(sensor, timeMillis + delayMillis / 2);
+        double value = truth.value(sensor, timeMillis + (int) (sampledAt * delayMillis));
         if (Double.isNaN(value)) {
             return new ContactOutcome(Outcome.SILENT, value, timeoutMillis);
         }

@@ -68,6 +68,11 @@ final class BandRule extends Rule {
         }
     }
 
+    @Override
+    void onUplink(int sensor, double value, long takenMillis) {
+        forecaster.learn(sensor, value, takenMillis);
+    }
+
     /** The baseline that never reads keeps to that. */
     @Override
     boolean outrunsMaxAge(long maxAgeMillis) {

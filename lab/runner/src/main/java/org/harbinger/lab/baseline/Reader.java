@@ -185,6 +185,17 @@ final class Reader {
         }
     }
 
+    /** Says whether it is the sensor's newest reading. */
+    boolean onUplink(int sensor, double value, long takenMillis) {
+        boolean newest = takenMillis > readAtMillis[sensor] || isSilent(sensor);
+        if (newest) {
+            values[sensor] = value;
+            misses[sensor] = 0;
+            readAtMillis[sensor] = takenMillis;
+        }
+        return newest;
+    }
+
     /** Whether the last reading is from this time or before, and no arm stands in for a newer one. */
     boolean isExpired(int sensor, long expiredMillis) {
         return readAtMillis[sensor] <= expiredMillis && !arms.isArmed(sensor);

@@ -52,6 +52,9 @@ abstract class Rule {
     /** Called once the reader has taken in the outcome. */
     void onOutcome(int sensor, double value) {}
 
+    /** Called once the reader has taken in an uplink that is its newest reading. */
+    void onUplink(int sensor, double value, long takenMillis) {}
+
     /** Asked when an armed sensor reports. */
     boolean keepsArmed(int sensor) {
         return false;

@@ -58,6 +58,13 @@ final class RulePolicy implements Policy {
         return wanted;
     }
 
+    @Override
+    public void onUplink(int sensor, double value, long takenMillis) {
+        if (reader.onUplink(sensor, value, takenMillis)) {
+            rule.onUplink(sensor, value, takenMillis);
+        }
+    }
+
     /** Expects {@link #needed} to hold this query's sensors. */
     private void answerOrWait(Query query, PolicyAnswer reply, long deadlineMillis) {
         boolean top = query.mode() == Mode.TOP;

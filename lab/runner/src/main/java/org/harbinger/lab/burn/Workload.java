@@ -22,6 +22,9 @@ final class Workload {
 
     private static final int SENSORS_A_WRITE = 2;
 
+    /** Half of the sensors send uplinks in seeds with this digit for their millions. Others keep the plans that they had. */
+    private static final int UPLINK_MILLIONS = 5;
+
     private Workload() {}
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
@@ -57,7 +60,11 @@ final class Workload {
             }
         }
         events.sort(Comparator.comparingLong(Event::atMillis));
-        return seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
+        Scenario played =
+                seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
+        return seed / 1_000_000 % 10 == UPLINK_MILLIONS
+                ? played.withUplinks(new Scenario.UplinkSpec(0.5, Plan.logUniform(random, 5_000, 300_000)))
+                : played;
     }
 
     private static Event burst(long atMillis, String kind) {

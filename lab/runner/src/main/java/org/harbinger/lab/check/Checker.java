@@ -27,6 +27,7 @@ public final class Checker {
     private final Durability durability = new Durability();
     private final Monotonic monotonic;
     private final Labels labels;
+    private final SavedPushes pushes;
 
     /**
      * Makes a checker for one run.
@@ -35,20 +36,32 @@ public final class Checker {
      * @param kinds as they were declared to a cluster with the default {@code quality_poll_s}
      * @param historyEndMillis no model's history goes past it; within three weeks of all the evidence
      */
-    public Checker(Roster roster, RecentContacts recent, FaultLog faults, List<Kind> kinds, long historyEndMillis) {
+    public Checker(
+            Roster roster,
+            RecentContacts recent,
+            FaultLog faults,
+            List<Kind> kinds,
+            long historyEndMillis,
+            SentUplinks uplinks) {
         this.roster = roster;
-        readings = new ReadingBook(roster.sensors().count());
+        readings = new ReadingBook(roster.sensors().count(), uplinks);
         freshness = new Freshness(readings);
         completeness = new Completeness(roster);
         budget = new Budget(roster.sensors(), recent);
         monotonic = new Monotonic(roster.sensors(), readings, historyEndMillis);
         labels = new Labels(roster, readings, faults, kinds, historyEndMillis);
+        pushes = new SavedPushes(roster, labels);
     }
 
     public void contact(LoggedContact contact) {
         readings.add(contact);
         budget.check(contact);
         monotonic.check(contact);
+    }
+
+    /** A push has been acknowledged. Times are Unix times. */
+    public void pushed(int sensor, long takenMillis, long sentMillis, long acknowledgedMillis) {
+        pushes.add(sensor, takenMillis, sentMillis, acknowledgedMillis);
     }
 
     public void exchange(QueryRecord exchange) {
@@ -72,6 +85,7 @@ public final class Checker {
         for (ReceivedPage page : exchange.pages()) {
             sensors.add(roster.resolve(page.answer().rows()));
             labels.checkClaims(exchange.request().query(), page, sensors.getLast());
+            pushes.check(page, sensors.getLast());
             if (exchange.request().sampled()) {
                 monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());
             }
@@ -82,12 +96,14 @@ public final class Checker {
     /** From now on, answers may show earlier readings under new numbers, and sensors that were removed. */
     public void restoreBegins() {
         readings.noteRestore();
+        pushes.noteRestore(Write.NEVER);
         roster.noteRestore(Write.NEVER);
     }
 
     /** What is removed from now on must stay so. */
     public void restoreEnds(long nowMillis) {
         roster.noteRestore(nowMillis);
+        pushes.noteRestore(nowMillis);
     }
 
     /** Servers kept a wrong time in this stretch, and may have had no way to tell. */
@@ -104,7 +120,7 @@ public final class Checker {
                 freshness.verdict(),
                 completeness.verdict(),
                 budget.verdict(),
-                durability.verdict(),
+                durability.verdict().plus(pushes.verdict()),
                 monotonic.verdict(),
                 labels.verdict(),
                 freshness.lateArrivals(),

@@ -62,7 +62,12 @@ final class Labels {
         wrongClocks.put(last != null && fromMillis <= last.getValue() ? last.getKey() : fromMillis, toMillis);
     }
 
-    private boolean isTimeUnknown(long fromMillis, long toMillis) {
+    /** Whether any server has kept a wrong time so far. */
+    boolean hasSeenWrongClocks() {
+        return !wrongClocks.isEmpty();
+    }
+
+    boolean isTimeUnknown(long fromMillis, long toMillis) {
         Map.Entry<Long, Long> stretch = wrongClocks.floorEntry(toMillis);
         return stretch != null && fromMillis <= stretch.getValue();
     }
@@ -121,10 +126,14 @@ final class Labels {
 
     private @Nullable String faultInEvidence(Query query, ReceivedPage page, int row, int sensor) {
         Rows rows = page.answer().rows();
-        LoggedContact newest = readings.newest(sensor, page.receivedMillis());
-        LoggedContact own = rows.hasReading(row) ? readings.behind(sensor, rows.seq(row), rows.value(row)) : null;
+        LoggedContact uplink = readings.lastUplink(sensor, page.receivedMillis());
+        LoggedContact newest = ReadingBook.later(readings.newest(sensor, page.receivedMillis()), uplink);
+        LoggedContact own = rows.hasReading(row)
+                ? readings.behind(sensor, rows.seq(row), rows.value(row), page.receivedMillis())
+                : null;
         boolean overtaken = newest != null && newest.timeMillis() > page.askedMillis() - IN_FLIGHT_MILLIS;
-        LoggedContact word = own == null || overtaken ? newest : own;
+        // An uplink goes into the forecast while it may still wait to be shown.
+        LoggedContact word = own == null || overtaken ? newest : ReadingBook.later(own, uplink);
         if (isTimeUnknown(page.askedMillis(), page.receivedMillis()) || isMisdated(word) || isMisdated(own)) {
             return null;
         }
@@ -147,7 +156,7 @@ final class Labels {
                 && own.timeMillis() > historyEndMillis
                 && hasAge(rows, row)
                 && isTooSure(query, rows.probability(row), rows.value(row), ageMillis(rows, row) + 1000)) {
-            return "against its own reading of " + own.value();
+            return "against its own reading of " + own.value() + " at " + own.timeMillis();
         }
         if (rows.label(row) != Label.PREDICTED_MATCH && rows.label(row) != Label.REJECTED) {
             return null;

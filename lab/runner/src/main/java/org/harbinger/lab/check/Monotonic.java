@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For one client, a sensor's number never falls from one answer to any that was asked for after it arrived. Each
- * number and value shown is in the contact log, and in that log a higher number is a later contact. A repeat keeps its report's number, and an
+ * number and value shown is in the contact log or is an uplink's, and in that log a higher number is a later contact. A repeat keeps its report's number, and an
  * arm may report on after a later probe that the sensor never heard, or that came through another gateway.
  */
 final class Monotonic {
@@ -99,7 +99,8 @@ final class Monotonic {
         Rows rows = page.answer().rows();
         for (int row = 0; row < indexes.length; row++) {
             if (indexes[row] >= 0 && rows.hasReading(row)) {
-                LoggedContact contact = readings.behind(indexes[row], rows.seq(row), rows.value(row));
+                LoggedContact contact =
+                        readings.behind(indexes[row], rows.seq(row), rows.value(row), page.receivedMillis());
                 if (contact == null || !ReadingBook.agrees(contact, rows.value(row))) {
                     String shown = rows.id(row) + " shows " + rows.reading(row);
                     findings.violation(() -> shown + " at " + page.sentMillis() + ", and the log has " + contact);

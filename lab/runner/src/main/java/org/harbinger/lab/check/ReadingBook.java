@@ -14,9 +14,11 @@ final class ReadingBook {
 
     private final LoggedContact[][] readings;
 
+    private final SentUplinks uplinks;
     private boolean restored;
 
-    ReadingBook(int sensorCount) {
+    ReadingBook(int sensorCount, SentUplinks uplinks) {
+        this.uplinks = uplinks;
         readings = new LoggedContact[sensorCount][];
         Arrays.fill(readings, NONE);
     }
@@ -45,16 +47,32 @@ final class ReadingBook {
         restored = true;
     }
 
-    /** What a row's number and value stand for. A restore keeps readings, under numbers far above any that was sent. */
+    /**
+     * What a row's number and value stand for, in an answer that came at a time. A restore keeps readings, under numbers far above any
+     * that was sent. A number that no contact had may be an uplink's, or that of an answer which an uplink had passed.
+     */
     @Nullable
-    LoggedContact behind(int sensor, long seq, double value) {
+    LoggedContact behind(int sensor, long seq, double value, long byMillis) {
         LoggedContact exact = find(sensor, seq);
-        return exact != null || !restored
-                ? exact
-                : Arrays.stream(readings[sensor])
-                        .filter(known -> known.seq() + LEAST_RENUMBERING <= seq && agrees(known, value))
-                        .reduce((_, later) -> later)
-                        .orElse(null);
+        boolean sends = uplinks.sends(sensor);
+        if (exact != null || !(restored || sends)) {
+            return exact;
+        }
+        LoggedContact renumbered = Arrays.stream(readings[sensor])
+                .filter(known -> known.seq() + (sends ? 1 : LEAST_RENUMBERING) <= seq && agrees(known, value))
+                .reduce((_, later) -> later)
+                .orElse(null);
+        return later(renumbered, uplinks.last(sensor, byMillis, value));
+    }
+
+    /** The last uplink that a sensor had taken by some time, and that got through. */
+    @Nullable
+    LoggedContact lastUplink(int sensor, long byMillis) {
+        return uplinks.last(sensor, byMillis, Double.NaN);
+    }
+
+    static @Nullable LoggedContact later(@Nullable LoggedContact one, @Nullable LoggedContact other) {
+        return one == null || (other != null && other.timeMillis() > one.timeMillis()) ? other : one;
     }
 
     /** The last reading that a sensor had taken by some time. */

@@ -16,7 +16,9 @@ public record LoggedContact(
         /** A probe that the sensor never heard, so that its earlier arm goes on. */
         UNHEARD_PROBE,
         /** An armed sensor's report, or a repeat of one. */
-        REPORT
+        REPORT,
+        /** A reading that its sensor sent by itself. It is in no contact log, and has no number. */
+        UPLINK
     }
 
     /** A probe. */

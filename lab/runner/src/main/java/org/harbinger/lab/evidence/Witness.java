@@ -1,5 +1,8 @@
 package org.harbinger.lab.evidence;
 
+import java.util.List;
+import org.harbinger.field.world.Uplinks.Uplink;
+
 /**
  * Takes down what a load sees as it happens, to judge it at once or later, and ignores what it has no use for. One
  * thread calls it at a time.
@@ -12,6 +15,9 @@ public interface Witness {
 
     /** A write has begun, or has been acknowledged. */
     default void write(Write write) {}
+
+    /** One request's uplinks have been acknowledged. Only a judge in the same process hears of these. */
+    default void pushed(List<Uplink> uplinks, long sentMillis, long acknowledgedMillis) {}
 
     default void fault(FaultLog.Entry fault) {}
 

@@ -15,6 +15,9 @@ public interface Policy {
         return false;
     }
 
+    /** A reading that a sensor took and sent by itself has come. */
+    default void onUplink(int sensor, double value, long takenMillis) {}
+
     /** Makes a policy at the start of the warm-up. Recurring work starts here, with {@link Surroundings#every}. */
     @FunctionalInterface
     interface Factory {

@@ -26,6 +26,7 @@ import org.harbinger.field.world.ContactOutcome.Outcome;
 import org.harbinger.field.world.Device;
 import org.harbinger.field.world.PolledHistory;
 import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.Uplinks;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.evidence.CitySensors;
 import org.harbinger.lab.evidence.FaultLog;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
 final class Run implements Surroundings {
     /** Leaves room for the numbers of an arm's reports. */
     private static final int NUMBERS_A_PROBE = 64;
+
+    private static final long UPLINK_TICK_MILLIS = 1_000;
 
     private record Task(long atMillis, long order, Runnable action) implements Comparable<Task> {
         @Override
@@ -147,6 +150,7 @@ final class Run implements Surroundings {
     Result play(Policy.Factory factory) {
         Scenario scenario = field.scenario();
         policy = factory.create(this);
+        sendUplinks(policy);
         Traffic traffic = Traffic.of(scenario, field.city(), warmUpMillis, sampleShare);
         Driver.watchJumps(field, traffic);
         while (traffic.hasNext()) {
@@ -164,6 +168,31 @@ final class Run implements Surroundings {
         double sensorHours = (double) inCity.length * scenario.durationMillis() / RecentContacts.HOUR_MILLIS;
         var cost = new Result.Cost(sensorHours, contacts.totals(mostInAnyHour));
         return new Result(scorer.score(), Map.of(kind.name(), cost));
+    }
+
+    /** Each arrives after its radio's delay, or after an outage if that holds it up. */
+    private void sendUplinks(Policy taker) {
+        if (field.scenario().city().uplinks().share() == 0) {
+            return;
+        }
+        int[] ours = new int[field.city().initialSensors()];
+        Arrays.fill(ours, -1);
+        IntStream.range(0, inCity.length).forEach(sensor -> ours[inCity[sensor]] = sensor);
+        Uplinks.Cursor cursor =
+                new Uplinks(field).from(timeline.scenarioMillis(nowMillis), sensor -> ours[sensor] >= 0);
+        every(UPLINK_TICK_MILLIS, () -> {
+            if (isDown()) {
+                return;
+            }
+            cursor.advanceTo(timeline.scenarioMillis(nowMillis) + UPLINK_TICK_MILLIS, uplink -> {
+                long takenMillis = timeline.unixMillis(uplink.takenMillis());
+                if (kind.accepts(uplink.value())) {
+                    after(
+                            Math.max(0, takenMillis + uplink.delayMillis() - nowMillis),
+                            () -> taker.onUplink(ours[uplink.sensor()], uplink.value(), takenMillis));
+                }
+            });
+        });
     }
 
     private void advanceTo(long millis) {

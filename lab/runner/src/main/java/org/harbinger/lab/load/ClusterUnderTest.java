@@ -1,12 +1,14 @@
 package org.harbinger.lab.load;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus;
@@ -65,6 +67,9 @@ public interface ClusterUnderTest {
     CompletableFuture<?> putSensors(List<Sensor> sensors);
 
     CompletableFuture<?> putModels(List<Model> models);
+
+    /** Gives the positions of the readings that were refused, as a garbled value is. */
+    CompletableFuture<Set<Integer>> push(List<PushedReading> readings);
 
     CompletableFuture<?> remove(String id);
 

@@ -17,7 +17,7 @@ public final class Driver {
     private Driver() {}
 
     /**
-     * Starts the traffic, the operator's events and the faults. Call it as the warm-up begins.
+     * Starts the traffic, the uplinks, the operator's events and the faults. Call it as the warm-up begins.
      *
      * @param machines null to leave faults to someone else
      * @return the acknowledged writes, once the scenario's time is up and everything under way has ended
@@ -37,6 +37,7 @@ public final class Driver {
                                 () -> new FaultEvents(world, schedule, machines, witness).start(),
                                 schedule.cluster().loop())
                         .thenCompose(ended -> ended);
+        UplinkSender.start(world, schedule, witness);
         CompletableFuture<Void> queries = QuerySender.send(schedule, traffic, witness);
         CompletableFuture<Void> timeUp = schedule.at(world.scenario().durationMillis());
         return CompletableFuture.allOf(faults, queries, timeUp).thenCompose(_ -> writes);

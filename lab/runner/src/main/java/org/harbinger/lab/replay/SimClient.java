@@ -3,14 +3,17 @@ package org.harbinger.lab.replay;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
@@ -129,6 +132,14 @@ public final class SimClient implements ClusterUnderTest {
                 .map(model -> new Registry.ModelUpload(model.id(), ByteString.copyFrom(model.bytes())))
                 .toList();
         return write(node -> node.registry().putModels(uploads)).thenAccept(SimClient::requireAllSaved);
+    }
+
+    @Override
+    public CompletableFuture<Set<Integer>> push(List<PushedReading> readings) {
+        return call(node -> node.registry().push(readings, ""))
+                .thenApply(result -> result.refused().stream()
+                        .map(Registry.RefusedRow::index)
+                        .collect(Collectors.toSet()));
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.harbinger.api.WireNames;
+import org.harbinger.field.scenario.Scenario;
 import org.harbinger.lab.score.ErrorSums;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.JumpBook;
@@ -54,6 +55,10 @@ public final class ReportFiles {
         put("promises.freshness.late_raw_arrivals", report.promises().lateArrivals());
         put("promises.budget.sensors_at_25", report.promises().pressedSensors());
         put("contacts", report.contacts());
+        Scenario.UplinkSpec uplinks = report.scenario().city().uplinks();
+        if (uplinks.share() > 0) {
+            put("uplinks.per_sensor_hour", uplinks.share() * 3_600_000 / uplinks.everyMillis());
+        }
         putScore(report.score());
         put("latency_ms", report.latencies());
         put("queries", report.queries());

@@ -4,6 +4,7 @@ import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -11,10 +12,12 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -193,6 +196,14 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
                         .map(model -> org.harbinger.wire.Model.of(model.id(), model.bytes()))
                         .toList())
                 .thenAccept(HttpCluster::requireAllTaken);
+    }
+
+    @Override
+    public CompletableFuture<Set<Integer>> push(List<PushedReading> readings) {
+        return client.pusher(token)
+                .push(readings)
+                .thenApply(report ->
+                        report.refused().stream().map(line -> line.line() - 1).collect(Collectors.toSet()));
     }
 
     @Override

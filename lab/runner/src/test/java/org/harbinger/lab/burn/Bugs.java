@@ -25,6 +25,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
@@ -234,6 +235,29 @@ public final class Bugs {
         }
 
         private DatedByEachReplica() {}
+    }
+
+    /** A charge is numbered on from the last charge, whatever numbers pushes have taken since. */
+    public static final class PushNumbersForgotten {
+
+        @Replaces(call = "SensorTable.setLastSeq", in = "index.shard.ShardState")
+        public static void setLastSeq(SensorTable table, int slot, long seq) {
+            boolean charged = table.has(slot, SensorTable.CHARGED);
+            table.setLastSeq(slot, charged ? Math.min(seq, table.lastSeq(slot) + 1) : seq);
+        }
+
+        private PushNumbersForgotten() {}
+    }
+
+    /** A push's time is kept to the minute, so the later ones of a minute pass for repeats. */
+    public static final class PushAcknowledgedAndDropped {
+
+        @Replaces(call = "Push.getTakenAtMs", in = "index.shard.Pushes")
+        public static long takenAt(Push push) {
+            return push.getTakenAtMs() / 60_000 * 60_000;
+        }
+
+        private PushAcknowledgedAndDropped() {}
     }
 
     /** A snapshot holds when each reading was sent, and a restore forgets that. */

@@ -62,6 +62,23 @@ public enum Drill implements Supplier<Map<String, Long>> {
         }
     },
 
+    /** Every sensor pushes each few seconds, and half are armed. Servers pause, so pushes come again and out of order. */
+    UPLINKS(Duration.ofMinutes(2), new Event.Surge(0, 10, 120_000), new Event.Move(30_000, 20, 20_000)) {
+        @Override
+        Scenario dress(Scenario town) {
+            return BurnTown.armed(town, 0.5).withUplinks(new Scenario.UplinkSpec(1, 5_000));
+        }
+
+        @Override
+        void perform(Rig rig) {
+            for (SimServer server : rig.servers()) {
+                letPass(rig, 10);
+                server.machine().pause();
+                letPass(rig, 25);
+                server.resume();
+            }
+        }
+    },
     /** One server is cut off from the others, and apps go on asking it. */
     CUT_OFF(Duration.ofMinutes(5)) {
         @Override

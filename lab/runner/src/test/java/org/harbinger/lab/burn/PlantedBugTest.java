@@ -25,6 +25,8 @@ class PlantedBugTest {
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.EndlessLease.class, Drill.CUT_OFF, "monotonic"),
                 arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"),
+                arguments(Bugs.PushNumbersForgotten.class, Drill.UPLINKS, "monotonic"),
+                arguments(Bugs.PushAcknowledgedAndDropped.class, Drill.UPLINKS, "durability"),
                 arguments(Bugs.AttributesDropped.class, Drill.EDITS, "durability"),
                 arguments(Bugs.OwnBudgetIgnored.class, Drill.EDITS, "budget"),
                 arguments(Bugs.MaxAgeIgnored.class, Drill.EDITS, "labels"),

@@ -33,7 +33,8 @@ class CheckerTest {
 
     private final Roster roster = new Roster(new Street());
     private final FaultLog faults = new FaultLog();
-    private final Checker checker = new Checker(roster, new RecentContacts(11), faults, Kind.BUILT_IN, 0);
+    private final Checker checker =
+            new Checker(roster, new RecentContacts(11), faults, Kind.BUILT_IN, 0, SentUplinks.NONE);
 
     private void read(long timeMillis, long seq, double value) {
         checker.contact(new LoggedContact(timeMillis, 0, 0, seq, value, true));

@@ -1,0 +1,80 @@
+package org.harbinger.lab.check;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.harbinger.api.Rows;
+import org.harbinger.lab.evidence.ReceivedPage;
+import org.harbinger.lab.evidence.Roster;
+
+/**
+ * An acknowledged push is not lost, and nothing older replaces it: no later answer rests on older evidence. A move may drop it, and
+ * a restore or a forced recovery may go back before it.
+ */
+final class SavedPushes {
+    /** Servers' clocks may differ by 5 s, and a report's date allows 10 s for its radio. */
+    private static final long SLACK_MILLIS = 16_000;
+
+    /** Only a forced recovery or a restore makes numbers leap this far. */
+    private static final long LEAST_LEAP = 1 << 20;
+
+    private record Saved(long takenMillis, long acknowledgedMillis) {}
+
+    private final Findings findings = new Findings();
+    private final Int2ObjectMap<Saved> newest = new Int2ObjectOpenHashMap<>();
+    private final Roster roster;
+    private final Labels labels;
+    private long highestSeq;
+    private long restoredMillis = Long.MIN_VALUE;
+
+    SavedPushes(Roster roster, Labels labels) {
+        this.roster = roster;
+        this.labels = labels;
+    }
+
+    void add(int sensor, long takenMillis, long sentMillis, long acknowledgedMillis) {
+        Saved known = newest.get(sensor);
+        if (sentMillis > restoredMillis && (known == null || known.takenMillis < takenMillis)) {
+            newest.put(sensor, new Saved(takenMillis, acknowledgedMillis));
+        }
+    }
+
+    /** Only pushes that are sent after a restore's end count from now on. */
+    void noteRestore(long endMillis) {
+        newest.clear();
+        restoredMillis = endMillis;
+    }
+
+    void check(ReceivedPage page, int[] sensors) {
+        Rows rows = page.answer().rows();
+        for (int row = 0; row < sensors.length && !newest.isEmpty(); row++) {
+            if (rows.seq(row) >= highestSeq + LEAST_LEAP) {
+                noteRestore(Math.max(restoredMillis, page.receivedMillis()));
+            }
+            highestSeq = Math.max(highestSeq, rows.seq(row));
+            Saved saved = newest.get(sensors[row]);
+            if (saved != null
+                    && rows.hasReading(row)
+                    && rows.ageSeconds(row) != Rows.NO_AGE
+                    && binds(saved, sensors[row], page)) {
+                findings.countCase();
+                long ageMillis = 1000L * rows.ageSeconds(row);
+                if (ageMillis > page.receivedMillis() - saved.takenMillis + SLACK_MILLIS) {
+                    String shown = rows.id(row) + " shows " + rows.reading(row) + " with age_s " + ageMillis / 1000;
+                    findings.violation(() -> shown + " at " + page.receivedMillis() + ", after the push " + saved);
+                }
+            }
+        }
+    }
+
+    private boolean binds(Saved saved, int sensor, ReceivedPage page) {
+        // A wrong clock may have dated an earlier move in the future.
+        long movedFromMillis = labels.hasSeenWrongClocks() ? 0 : saved.takenMillis - SLACK_MILLIS;
+        return saved.acknowledgedMillis < page.askedMillis()
+                && !labels.isTimeUnknown(saved.takenMillis, page.receivedMillis())
+                && !roster.isWrittenTo(sensor, movedFromMillis, page.receivedMillis());
+    }
+
+    Verdict verdict() {
+        return findings.verdict();
+    }
+}

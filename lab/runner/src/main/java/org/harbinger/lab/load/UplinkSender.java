@@ -1,0 +1,126 @@
+package org.harbinger.lab.load;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.PushedReading;
+import org.harbinger.field.world.Uplinks;
+import org.harbinger.field.world.Uplinks.Uplink;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.evidence.Witness;
+
+/**
+ * Stands for a network server that forwards the city's uplinks. It pushes what the radio has brought a few times a second, and sends
+ * again whatever is not acknowledged. So after a fault the cluster gets repeats, and readings out of order.
+ */
+final class UplinkSender {
+    private static final long TICK_MILLIS = 250;
+    private static final int REQUEST_ROWS = 2_000;
+    private static final int MOST_UNDER_WAY = 8;
+
+    private final World world;
+    private final Schedule schedule;
+    private final ClusterUnderTest cluster;
+    private final Witness witness;
+    private final Uplinks.Cursor cursor;
+    private final PriorityQueue<Uplink> onTheRadio =
+            new PriorityQueue<>(Comparator.comparingLong(UplinkSender::arrivalMillis));
+    private final Deque<Uplink> unsent = new ArrayDeque<>();
+    private int underWay;
+
+    private UplinkSender(World world, Schedule schedule, Witness witness) {
+        this.world = world;
+        this.schedule = schedule;
+        this.cluster = schedule.cluster();
+        this.witness = witness;
+        this.cursor = new Uplinks(world).from(nowMillis(), _ -> true);
+    }
+
+    /** Sends until the scenario's time is up. */
+    static void start(World world, Schedule schedule, Witness witness) {
+        if (world.scenario().city().uplinks().share() > 0) {
+            schedule.cluster().loop().execute(new UplinkSender(world, schedule, witness)::tick);
+        }
+    }
+
+    private void tick() {
+        long nowMillis = nowMillis();
+        if (nowMillis >= world.scenario().durationMillis()) {
+            return;
+        }
+        // Looking up thousands of true values must delay no query that is due.
+        var _ = CompletableFuture.supplyAsync(() -> arrivedBy(nowMillis), cluster.background())
+                .thenAcceptAsync(
+                        arrived -> {
+                            unsent.addAll(arrived);
+                            send();
+                            var _ = schedule.at(nowMillis + TICK_MILLIS).thenRun(this::tick);
+                        },
+                        cluster.loop());
+    }
+
+    private List<Uplink> arrivedBy(long nowMillis) {
+        cursor.advanceTo(nowMillis, onTheRadio::add);
+        List<Uplink> arrived = new ArrayList<>();
+        while (!onTheRadio.isEmpty() && arrivalMillis(onTheRadio.peek()) <= nowMillis) {
+            arrived.add(onTheRadio.remove());
+        }
+        return arrived;
+    }
+
+    private void send() {
+        while (!unsent.isEmpty() && underWay < MOST_UNDER_WAY) {
+            List<Uplink> batch = new ArrayList<>();
+            while (!unsent.isEmpty() && batch.size() < REQUEST_ROWS) {
+                batch.add(unsent.removeFirst());
+            }
+            underWay++;
+            long sentMillis = cluster.clock().wallMillis();
+            var _ = CompletableFuture.supplyAsync(
+                            () -> cluster.push(
+                                    batch.stream().map(this::readingOf).toList()),
+                            cluster.background())
+                    .thenCompose(refused -> refused)
+                    .whenCompleteAsync(
+                            (refused, failure) -> {
+                                underWay--;
+                                if (failure == null) {
+                                    acknowledged(batch, refused, sentMillis);
+                                } else {
+                                    unsent.addAll(batch);
+                                }
+                            },
+                            cluster.loop());
+        }
+    }
+
+    private void acknowledged(List<Uplink> batch, Set<Integer> refused, long sentMillis) {
+        List<Uplink> saved = new ArrayList<>(batch.size());
+        for (int row = 0; row < batch.size(); row++) {
+            if (!refused.contains(row)) {
+                saved.add(batch.get(row));
+            }
+        }
+        witness.pushed(saved, sentMillis, cluster.clock().wallMillis());
+    }
+
+    private PushedReading readingOf(Uplink uplink) {
+        return PushedReading.of(
+                world.city().id(uplink.sensor()),
+                uplink.value(),
+                schedule.timeline().unixMillis(uplink.takenMillis()));
+    }
+
+    private static long arrivalMillis(Uplink uplink) {
+        return uplink.takenMillis() + uplink.delayMillis();
+    }
+
+    private long nowMillis() {
+        return Math.floorDiv(schedule.nowNanos(), Schedule.NANOS_PER_MILLI);
+    }
+}
