@@ -22,3 +22,8 @@ A later write cannot be undone by this. Putting the kind calls the attempt off, 
 With a leader that finishes old attempts it is likely, so the verdict is refused if a recovery runs or has come between.
 
 **Test.** `AbandonedDeletionTest` cancels the request or kills its server at 30 moments, for a kind, a gateway and a replacement.
+
+## An independent check
+
+One of five real servers was sent 11 overlapping deletions and replacements, and was killed at once. After 15 s two kinds were gone. The other nine were unchanged, took a sensor, and gave complete answers. None was left half done.
+No replacement took effect in that run, so it shows little about those.

@@ -25,3 +25,14 @@ The date goes in the column that dates a move until the first reading. A `Stay` 
 **Cost.** A sensor that is registered just after a restore is unchecked until its device has taken a new sample. Its first read waits 260 s in any case. A history that ends before the restore gives it habits, but no reading.
 
 **Tests.** `ForgottenMoveTest`, with a new case for an id that the backup never knew, and `BackupFilesTest.smallMovesAddUpAcrossABackup`.
+
+## An independent check
+
+**Resuming the gateways undid the fix.** A real server restored a backup behind a paused gateway. Ids that the backup lacked were then registered at a new place, and the gateway was resumed, which is the usual order. Every device held a sample from before the restore.
+Four of five such ids took that sample as their reading, and were predicted matches at 0.95 or more. The fifth had since moved by 2 m, which gave it a `Stay`. A sensor whose move was in the backup held, and so did small moves that added up across it.
+
+**Cause.** The date was kept in the reading's column, and resuming a gateway makes every budget count as spent. That step also cleared the column of each sensor without a reading. So did a second restore, and a forced recovery. The earlier tests registered the id last.
+
+**Fix.** That step now keeps the date. A new field in its log entry says so, and older entries are applied as before. `ForgottenMoveTest` has both paths, which failed before. A `Stay` for each such sensor would also have worked, at the cost in memory given above.
+
+**Left.** An id that is registered in the new cluster *before* the restore takes its device's stored sample, even if the backup shows that it has moved. It does the same in a new cluster that is never restored. To avoid that, restore first and import afterwards.

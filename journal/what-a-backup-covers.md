@@ -28,3 +28,17 @@ The test now requires that answer in that case, checks that answers stay incompl
 **Keys.** A new cluster cannot know which keys were revoked after the backup. `restore` named only the first ten that it added, and none that an interrupted run had added. It now names every key of the backup that the cluster has, on every run.
 
 **Tests.** `BackupCoverageTest`, `BackupFilesTest.backupsShareAMarkUntilASensorIsAdded` and `RestoreAccessTest`.
+
+## An independent check
+
+**A restore that stopped named no keys.** They were printed only after the kinds and gateways. So a run that failed in between, and was then abandoned, had brought back revoked keys without a word. `restore` now names the keys before it sends the first.
+It also lists, as left out, a key whose name has another secret here. `InterruptedRestoreTest` stops a run after its first key.
+
+**What held, on real servers.**
+
+- Four of five servers were lost, with whole shards and their directory rows. A backup from before the last 60 registrations left every answer incomplete. The later backup brought back the rest, and only then were answers complete.
+- Three folders of 0.2.0 were opened after a `kill -9`. They had 300 sensors, a changed built-in kind, 11 keys and a revoked one. The export, kinds, keys, settings and 43 sampled sensors were the same afterwards, and the revoked key got a 401.
+- 0.2.0 then refused such a folder, and named the format. The new version opened it again.
+- The backup of 0.2.0 gave the same again in a new cluster, though a first restore was killed and abandoned.
+
+**The changed tests** are as strict as before. `RandomDisastersTest` asks the cluster which outcome to expect, so it would pass if no backup ever covered a loss, but `BackupCoverageTest` would not.

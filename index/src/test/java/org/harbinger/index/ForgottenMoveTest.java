@@ -134,6 +134,32 @@ class ForgottenMoveTest implements Radio {
         assertThat(read(MOVED).reading()).isNotNull();
     }
 
+    /** Resuming a gateway that the restore paused takes the same step as a second restore. */
+    @Test
+    void shouldTakeNoSampleFromBeforeARestoreAfterBudgetsAreSpentAgain() {
+        restoreIntoANewCluster(List.of());
+        asked.await(asked.registry().put(MOVED));
+
+        asked.await(asked.admin().beginRestore(0));
+
+        assertThat(read(MOVED).reading()).isNull();
+    }
+
+    @Test
+    void shouldTakeNoSampleFromBeforeARestoreAfterAForcedRecovery() {
+        cluster.await(cluster.admin().beginRestore(0));
+        Sensor unknown = Sensor.of("unknown", "river-gauge", "north", 52.5, -0.12);
+        cluster.await(cluster.registry().put(unknown));
+        cluster.settle();
+
+        List<String> lost = List.of("s0", "s1");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        assertThat(read(unknown).reading()).isNull();
+    }
+
     private void restoreIntoANewCluster() {
         restoreIntoANewCluster(cluster.listAll().stream().map(BackedUp::of).toList());
     }

@@ -79,6 +79,7 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                 Recover.newBuilder()
                         .setHold(Hold.newBuilder()
                                 .setMapVersion(held.version())
+                                .setKeepsMoveDates(true)
                                 .setSeqFloor(forced ? held.cluster().getSeqFloor() : 0)));
     }
 

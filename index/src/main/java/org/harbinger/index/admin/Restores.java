@@ -138,6 +138,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                 .setDistrust(Distrust.newBuilder()
                         .setSeqFloor(raised.cluster().getSeqFloor())
                         .setKeepsReadings(true)
+                        .setKeepsMoveDates(true)
                         .setMapVersion(raised.version())
                         .setCautious(true));
         Patience patience = patience();

@@ -80,12 +80,21 @@ public final class LostLedgers {
         if (!command.getCautious()) {
             Accounts.distrust(state, floor, command.getKeepsReadings());
         } else if (floor > state.time.getSeqFloor() && state.writableToCell == state.contents.toCell()) {
-            distrustAll(state, floor, command.getKeepsReadings());
+            distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
         }
     }
 
-    static void distrustAll(ShardState state, long seqFloor, boolean keepsReadings) {
-        begin(state, seqFloor).forEach(slot -> distrust(state, slot, seqFloor, keepsReadings));
+    static void distrustAll(ShardState state, long seqFloor, boolean keepsReadings, boolean keepsMoveDates) {
+        SensorTable table = state.table;
+        begin(state, seqFloor).forEach(slot -> {
+            // With no reading, the date is that of a move, or of the restore or recovery before which the id was
+            // unknown.
+            long movedMillis = keepsMoveDates && table.seq(slot) == 0 ? table.takenAtMillis(slot) : 0;
+            distrust(state, slot, seqFloor, keepsReadings);
+            if (movedMillis != 0) {
+                table.setReading(slot, Double.NaN, 0, movedMillis, 0);
+            }
+        });
     }
 
     static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings) {

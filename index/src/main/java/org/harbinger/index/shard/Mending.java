@@ -38,7 +38,7 @@ record Mending(ShardState state, Registrar registrar, Splitting splitting, Consu
         }
         if (hold.getSeqFloor() > state.time.getSeqFloor() && versionFloor == state.time.getVersionFloor()) {
             state.table.publish(Math.max(state.table.change(), versionFloor));
-            LostLedgers.distrustAll(state, hold.getSeqFloor(), false);
+            LostLedgers.distrustAll(state, hold.getSeqFloor(), false, hold.getKeepsMoveDates());
             rebuild.accept(ShardImage.capture(state, state.info(), state.table.change())
                     .get());
         }

@@ -94,7 +94,7 @@ class ArmBudgetsTest {
         probe("north", ARM, 30);
         long reportSeq = state.table.lastSeq(0) + 1;
         place("north", 6);
-        LostLedgers.distrustAll(state, 1 << 20, true);
+        LostLedgers.distrustAll(state, 1 << 20, true, true);
         apply(Contacts.newBuilder().setSeenChange(state.table.change()));
         tickMillis += 6 * 3_600_000;
 

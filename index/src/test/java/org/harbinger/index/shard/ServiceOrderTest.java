@@ -202,7 +202,7 @@ class ServiceOrderTest {
         if (cause.equals("clock")) {
             Misdating.undate(state);
         } else {
-            LostLedgers.distrustAll(state, 1 << 20, cause.equals("restore"));
+            LostLedgers.distrustAll(state, 1 << 20, cause.equals("restore"), true);
         }
 
         say(reported, Ending.ENDING_STALE_READING, 300_000);
