@@ -1115,6 +1115,8 @@ components:
         shard_queries_per_s: {type: number, description: "The lasting load at which a shard is halved"}
         quality_poll_s: {type: number, description: "Answers should be as good as polling this often"}
         anonymous_queries_per_s: {type: number, description: "Shared by requests without a key, on each server; 0 refuses them"}
+        replicas: {type: integer, enum: [3, 5], description: "The most copies of each shard. Five outlive two failures at once, and three take less heap."}
+        metadata_replicas: {type: integer, enum: [3, 5], description: "The same for the map and the directory"}
         dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
         app_reads_per_hour: {type: number, description: "The reads a sensor-hour that one app's ordinary queries may keep up among 2,000 to 4,000 neighbouring sensors, after savings of 30 reads each. From 0.1 to 30, which rations no app."}
     Draining:

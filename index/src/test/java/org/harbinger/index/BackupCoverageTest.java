@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** A recovery loses shards and the directory rows that name their sensors. Only some backups make up for that. */
 class BackupCoverageTest {
-    private final TestCluster cluster = new TestCluster(5, 4);
+    private final TestCluster cluster = TestCluster.withThreeCopies(5, 4);
     private final List<Sensor> sensors = cluster.register(120);
 
     private record Backup(long mark, List<BackedUp> sensors) {}

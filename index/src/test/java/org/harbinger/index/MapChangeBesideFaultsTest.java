@@ -25,7 +25,7 @@ class MapChangeBesideFaultsTest {
             TestCluster.verifying(DOCK).withThresholds(0.5, 0).withWaitMillis(0);
     private static final Gateway PAUSED = new Gateway("north", "north:1", 1_000, true);
 
-    private final TestCluster cluster = new TestCluster(3, 6);
+    private final TestCluster cluster = TestCluster.withThreeCopies(3, 6);
     private List<String> mapHolders = List.of();
     private GroupStatus shard;
 
@@ -81,7 +81,7 @@ class MapChangeBesideFaultsTest {
     void shouldNotPredictByAnOldLimitOnAFollowerThatHearsOnlyItsLeader() {
         cluster.demand(DOCK);
         cluster.await(cluster.admin().putGateways(List.of(PAUSED)));
-        cluster.await(cluster.admin().changeSettings(old -> new Settings(50, 5_000, 121, 1_000, 3_600, 30)));
+        cluster.await(cluster.admin().changeSettings(old -> new Settings(50, 5_000, 121, 1_000, 3_600, 30, 3, 3)));
         cluster.runSeconds(150);
         String leader = cluster.settle().groups().stream()
                 .filter(one -> one.sensors() > 0)

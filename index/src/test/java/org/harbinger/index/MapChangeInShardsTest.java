@@ -30,7 +30,7 @@ class MapChangeInShardsTest {
     private static final Query PREDICTING =
             TestCluster.verifying(DOCK).withThresholds(0.5, 0).withWaitMillis(0);
 
-    private final TestCluster cluster = new TestCluster(3, 6);
+    private final TestCluster cluster = TestCluster.withThreeCopies(3, 6);
 
     @BeforeEach
     void register() {

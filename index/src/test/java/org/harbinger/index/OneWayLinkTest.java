@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The link between the map's leader and another group's leader is broken in one direction only. */
 class OneWayLinkTest {
-    private final TestCluster cluster = new TestCluster(1, 7);
+    private final TestCluster cluster = TestCluster.withThreeCopies(1, 7);
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -26,7 +26,7 @@ class PowerCutTest {
 
     @Test
     void shouldNotWaitForADeadServerThatNeverHeldTheMap() {
-        create(5);
+        create(6);
         kill(stranger());
 
         powerCut(cluster, cluster.running(), 120);
@@ -36,7 +36,7 @@ class PowerCutTest {
 
     @Test
     void shouldNotWaitForTheDiskOfAServerThatNeverHeldTheMap() {
-        create(5);
+        create(6);
 
         powerCutThatWipes(stranger());
 

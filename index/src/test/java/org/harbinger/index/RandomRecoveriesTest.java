@@ -24,6 +24,7 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.Topology;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Forces recoveries amid writes, moves, splits and reads, with survivors that lag or are empty, groups that are wholly
@@ -55,7 +56,19 @@ class RandomRecoveriesTest {
     @MethodSource("seeds")
     void shouldLoseOnlyWhatTheLostServersAloneHeldAndSaySo(long seed) {
         random = new Random(seed * 7_919 + 1);
-        cluster = new TestCluster(seed, 3 + random.nextInt(4));
+        cluster = TestCluster.withThreeCopies(seed, 3 + random.nextInt(4));
+        loseAndRecoverTwice();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldDoTheSameWithFiveCopies(long seed) {
+        random = new Random(seed * 7_919 + 1);
+        cluster = new TestCluster(seed, 5 + random.nextInt(4));
+        loseAndRecoverTwice();
+    }
+
+    private void loseAndRecoverTwice() {
         cluster.sim.onHalt(halt -> faults.add(halt.getMessage() + " " + halt.getCause()));
         sensors = cluster.register(SENSORS);
         for (int round = 0; round < 2; round++) {
@@ -91,14 +104,14 @@ class RandomRecoveriesTest {
             cluster.start(behind);
             cluster.await(cluster.node(behind).ready());
             awaitStatus(status -> !status.groups().getFirst().members().contains(behind)
-                    || status.groups().getFirst().copies() == 3);
+                    || status.groups().getFirst().copies() == servers.size());
             work(random.nextInt(500));
         }
         // Servers that come back empty find the cluster only through their seeds.
         boolean losesAll = random.nextInt(4) == 0
                 && !servers.containsAll(List.of("s0", "s1", "s2"))
                 && !servers.containsAll(cluster.node().topology().membersOf(Topology.MAP_GROUP));
-        List<String> lost = servers.subList(losesAll ? 0 : 1, 3);
+        List<String> lost = servers.subList(losesAll ? 0 : 1, servers.size());
         lost.forEach(server -> cluster.machine(server).crash());
         if (!losesAll && !cluster.machine(behind).isUp()) {
             cluster.start(behind);

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A sensor moves between two shards while a replica of one is down. That shard then goes on from this replica. */
 class RecoveredMoveTest {
-    private final TestCluster cluster = new TestCluster(4, 5);
+    private final TestCluster cluster = TestCluster.withThreeCopies(4, 5);
     private final List<Sensor> sensors = cluster.register(200);
 
     private Sensor inRecovered;

@@ -159,7 +159,7 @@ class RecoveryStateTest {
 
     @Test
     void shouldStillOwnUpToMissingSensorsOnceTheRowsThatNamedThemAreLost() {
-        TestCluster cluster = new TestCluster(6, 10);
+        TestCluster cluster = TestCluster.withThreeCopies(6, 10);
         List<Sensor> sensors = cluster.register(150);
         mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
@@ -217,7 +217,7 @@ class RecoveryStateTest {
 
     @Test
     void shouldGoOnFromASurvivorThatWasBeingDrained() {
-        TestCluster cluster = new TestCluster(5, 4);
+        TestCluster cluster = TestCluster.withThreeCopies(5, 4);
         List<Sensor> sensors = cluster.register(120);
         mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
@@ -261,7 +261,7 @@ class RecoveryStateTest {
 
     @Test
     void shouldGoOnFromASurvivorThatIsNoLongerAmongItsGroupsMembers() {
-        TestCluster cluster = new TestCluster(4, 9);
+        TestCluster cluster = TestCluster.withThreeCopies(4, 9);
         cluster.register(400);
         cluster.settle();
         Topology map = cluster.node().topology();

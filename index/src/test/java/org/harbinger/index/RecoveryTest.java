@@ -141,7 +141,7 @@ class RecoveryTest {
 
     @Test
     void shouldRebuildTheDirectoryAndReopenRangesWhoseReplicasAreAllLost() {
-        TestCluster cluster = new TestCluster(4, 7);
+        TestCluster cluster = TestCluster.withThreeCopies(4, 7);
         List.of("s0", "s1", "s2")
                 .forEach(server -> cluster.await(cluster.admin().drain(server, true)));
         List<Sensor> sensors = cluster.register(300);

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A restore from backup, on a simulated cluster. */
 class RestoreTest {
-    private static final Settings PATIENT = new Settings(25_000, 5_000, 121, 1_000, 600, 12);
+    private static final Settings PATIENT = new Settings(25_000, 5_000, 121, 1_000, 600, 12, 5, 5);
 
     @Test
     void shouldGiveNoCompleteAnswerUntilTheRestoreEndsEvenAcrossARestart() {
@@ -65,7 +65,7 @@ class RestoreTest {
 
     @Test
     void shouldGiveNoCompleteAnswerFromAServerThatMissedTheRestoresStart() {
-        TestCluster cluster = new TestCluster(5, 5);
+        TestCluster cluster = TestCluster.withThreeCopies(5, 5);
         cluster.settle();
         cluster.runSeconds(2);
         List<String> holders =

@@ -95,6 +95,8 @@ class SavedRevocationTest {
                 old.qualityPollSeconds(),
                 0,
                 old.deadAfterSeconds(),
-                old.appReadsPerHour());
+                old.appReadsPerHour(),
+                old.replicas(),
+                old.metadataReplicas());
     }
 }

@@ -356,7 +356,9 @@ class SensorFaultsTest {
                 86_400,
                 old.anonymousQueriesPerSecond(),
                 old.deadAfterSeconds(),
-                old.appReadsPerHour());
+                old.appReadsPerHour(),
+                old.replicas(),
+                old.metadataReplicas());
     }
 
     /** Asks every ten seconds, and returns the last answer. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Every server that the map names for a shard is lost. A recovery goes on from the copy on one that it no longer names. */
 class SurvivorOutsideTheMapTest {
-    private final TestCluster cluster = new TestCluster(1, 7);
+    private final TestCluster cluster = TestCluster.withThreeCopies(1, 7);
 
     @Test
     void shouldCopyTheShardBackToThree() {

@@ -80,11 +80,20 @@ public final class TestCluster {
         this(new Simulation(seed), servers);
     }
 
+    /** The same with three copies of every group, so that two failures strand one, and most servers lack it. */
+    public static TestCluster withThreeCopies(long seed, int servers) {
+        return new TestCluster(new Simulation(seed), servers, Settings.DEFAULT.withReplicas(3, 3));
+    }
+
     public TestCluster(Simulation sim, int servers) {
+        this(sim, servers, Settings.DEFAULT);
+    }
+
+    private TestCluster(Simulation sim, int servers, Settings settings) {
         this.sim = sim;
         IntStream.range(0, Math.min(3, servers)).forEach(n -> seeds.put("s" + n, "s" + n + ":1"));
         IntStream.range(0, servers).forEach(n -> start("s" + n));
-        await(node("s0").createCluster(new Founding("hash", Settings.DEFAULT.withShardSensors(SHARD_SENSORS), 2)));
+        await(node("s0").createCluster(new Founding("hash", settings.withShardSensors(SHARD_SENSORS), 2)));
         machines.keySet().forEach(name -> await(node(name).ready()));
         GATEWAYS.forEach(this::startGateway);
         await(admin().putGateways(GATEWAYS.stream()

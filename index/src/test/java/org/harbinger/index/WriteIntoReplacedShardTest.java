@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A shard is lost whole, and a write that was under way reaches its replacement before the recovery has looked at that. */
 class WriteIntoReplacedShardTest {
-    private final TestCluster cluster = new TestCluster(1, 7);
+    private final TestCluster cluster = TestCluster.withThreeCopies(1, 7);
 
     @Test
     void shouldNotTakeASensorBackToWhereItWasLongBefore() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /** A shard's three servers, none of which holds the map, are all lost. */
 class WrittenOffFilesTest {
-    private final TestCluster cluster = new TestCluster(4, 9);
+    private final TestCluster cluster = TestCluster.withThreeCopies(4, 9);
     private List<Sensor> ofShard = List.of();
     private List<String> lost = List.of();
 

@@ -174,11 +174,12 @@ final class Elections {
     }
 
     /** Voters that open together stand in the order of the membership, which spreads the leaders as it was planned. */
-    void gateOpened() {
+    void gateOpened(Predicate<Seat> ruledOut) {
         if (replica.core.state.votingMemberCount() == 1) {
             replica.store.whenDurable(() -> replica.loop().execute(() -> replica.step(replica::heartbeat)));
         } else if (replica.core.state.leader() == null) {
-            standInTurn(TURNS_AFTER_START * turnAmong(voters()));
+            standInTurn(TURNS_AFTER_START
+                    * turnAmong(voters().stream().filter(ruledOut.negate()).toList()));
         }
     }
 

@@ -33,7 +33,7 @@ final class MergedRecords {
     /** {@code blocks} are the replies of those of the {@code servers} that answered. */
     MergedRecords(List<AuditBlock> blocks, int servers, long sinceMillis) {
         witnessed = blocks.size() == servers
-                && blocks.stream().filter(AuditBlock::getInDoubt).count() < Math.min(Replicas.MAX_VOTERS, servers);
+                && blocks.stream().filter(AuditBlock::getInDoubt).count() < Math.min(Replicas.SMALLEST_SIZE, servers);
         for (AuditBlock block : blocks) {
             for (AuditRecord record : block.getRecordsList()) {
                 long seq = record.getClose().getSeq();

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
@@ -23,6 +24,9 @@ import org.harbinger.index.map.wire.GroupRead;
  */
 public final class GroupReads<R extends MessageLite> {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** The servers that have not answered since they were last asked. They may be dead, and are asked last. */
+    private final Set<String> awaited = ConcurrentHashMap.newKeySet();
 
     private final Rpc rpc;
     private final Replicas replicas;
@@ -56,14 +60,29 @@ public final class GroupReads<R extends MessageLite> {
                 .build();
         Set<String> others = new LinkedHashSet<>(servers);
         others.remove(rpc.self());
+        for (String server : servers) {
+            if (awaited.contains(server) && others.remove(server)) {
+                others.add(server);
+            }
+        }
         CompletableFuture<R> reply = readLocally(read);
         for (String server : others) {
             reply = reply.exceptionallyCompose(failure -> Futures.cause(failure) instanceof ClusterException
-                    ? rpc.call(server, service.number(), read.toByteString(), TIMEOUT)
-                            .thenApply(bytes -> Futures.parse(replies, bytes))
+                    ? askOne(server, read)
                     : CompletableFuture.failedFuture(failure));
         }
         return replicas.unlessStuck(group, servers, reply);
+    }
+
+    private CompletableFuture<R> askOne(String server, GroupRead read) {
+        awaited.add(server);
+        return rpc.call(server, service.number(), read.toByteString(), TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    if (failure == null || ClusterException.of(failure).reason() != ClusterException.Reason.TIMEOUT) {
+                        awaited.remove(server);
+                    }
+                })
+                .thenApply(bytes -> Futures.parse(replies, bytes));
     }
 
     private CompletableFuture<R> readLocally(GroupRead read) {

@@ -373,7 +373,7 @@ public final class Directory implements Registry {
     /** A call's rows go a slice at a time, since queries wait behind whatever a loop has yet to apply. */
     private int sliceRows() {
         return SLICE_ROWS_PER_SERVER
-                * Math.max(Replicas.MAX_VOTERS, map.topology().servers().size());
+                * Math.max(Replicas.SMALLEST_SIZE, map.topology().servers().size());
     }
 
     private CompletableFuture<List<Registered>> registered(List<String> ids, boolean withModels, Patience patience) {

@@ -99,7 +99,9 @@ public final class Entries {
                 .setQualityPollS(settings.qualityPollSeconds())
                 .setAnonymousQueriesPerS(settings.anonymousQueriesPerSecond())
                 .setDeadAfterS(settings.deadAfterSeconds())
-                .setAppReadsPerHour(settings.appReadsPerHour());
+                .setAppReadsPerHour(settings.appReadsPerHour())
+                .setReplicas(settings.replicas())
+                .setMetadataReplicas(settings.metadataReplicas());
     }
 
     static Settings settings(ClusterEntry entry) {
@@ -109,7 +111,9 @@ public final class Entries {
                 entry.getQualityPollS(),
                 entry.getAnonymousQueriesPerS(),
                 entry.getDeadAfterS(),
-                entry.hasAppReadsPerHour() ? entry.getAppReadsPerHour() : Settings.DEFAULT.appReadsPerHour());
+                entry.hasAppReadsPerHour() ? entry.getAppReadsPerHour() : Settings.DEFAULT.appReadsPerHour(),
+                entry.hasReplicas() ? entry.getReplicas() : Settings.DEFAULT.replicas(),
+                entry.hasMetadataReplicas() ? entry.getMetadataReplicas() : Settings.DEFAULT.metadataReplicas());
     }
 
     public static Server server(ServerEntry entry) {

@@ -109,7 +109,7 @@ public final class MapWatch {
         loop.schedule(pauseNanos, () -> {
             if (map.topology().version() == 0 && pauseNanos < TIMEOUT.toNanos()) {
                 var _ = Futures.each(
-                        map.hints().stream().limit(Replicas.MAX_VOTERS).toList(), this::consult);
+                        map.hints().stream().limit(Replicas.LARGEST_SIZE).toList(), this::consult);
                 askUntilJoined(2 * pauseNanos);
             }
         });

@@ -12,6 +12,8 @@ import org.harbinger.core.plan.Planner;
  * @param anonymousQueriesPerSecond the quota that requests without a key share; 0 refuses them
  * @param deadAfterSeconds how long a server may be silent before its replicas are rebuilt elsewhere
  * @param appReadsPerHour the reads a sensor-hour that one app's ordinary queries may keep up in a ward
+ * @param replicas the most copies of each shard: five outlive two failures, and three take less heap
+ * @param metadataReplicas the same for the map and the directory
  */
 public record Settings(
         int shardSensors,
@@ -19,9 +21,11 @@ public record Settings(
         double qualityPollSeconds,
         double anonymousQueriesPerSecond,
         int deadAfterSeconds,
-        double appReadsPerHour) {
+        double appReadsPerHour,
+        int replicas,
+        int metadataReplicas) {
     public static final Settings DEFAULT =
-            new Settings(25_000, 5_000, 121, 1_000, 30, Planner.DEFAULT_APP_READS_PER_HOUR);
+            new Settings(25_000, 5_000, 121, 1_000, 30, Planner.DEFAULT_APP_READS_PER_HOUR, 5, 5);
 
     public Settings {
         Refusal.require(shardSensors >= 10 && shardSensors <= 50_000, "shard_sensors", "must be from 10 to 50000");
@@ -40,6 +44,8 @@ public record Settings(
         Refusal.require(deadAfterSeconds >= 5, "dead_after_s", "must be at least 5");
         Refusal.require(
                 appReadsPerHour >= 0.1 && appReadsPerHour <= 30, "app_reads_per_hour", "must be from 0.1 to 30");
+        Refusal.require(replicas == 3 || replicas == 5, "replicas", "must be 3 or 5");
+        Refusal.require(metadataReplicas == 3 || metadataReplicas == 5, "metadata_replicas", "must be 3 or 5");
     }
 
     public Settings withQualityPollSeconds(double seconds) {
@@ -49,7 +55,9 @@ public record Settings(
                 seconds,
                 anonymousQueriesPerSecond,
                 deadAfterSeconds,
-                appReadsPerHour);
+                appReadsPerHour,
+                replicas,
+                metadataReplicas);
     }
 
     public Settings withShardSensors(int sensors) {
@@ -59,6 +67,20 @@ public record Settings(
                 qualityPollSeconds,
                 anonymousQueriesPerSecond,
                 deadAfterSeconds,
-                appReadsPerHour);
+                appReadsPerHour,
+                replicas,
+                metadataReplicas);
+    }
+
+    public Settings withReplicas(int ofShards, int ofMetadata) {
+        return new Settings(
+                shardSensors,
+                shardQueriesPerSecond,
+                qualityPollSeconds,
+                anonymousQueriesPerSecond,
+                deadAfterSeconds,
+                appReadsPerHour,
+                ofShards,
+                ofMetadata);
     }
 }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
@@ -67,9 +68,21 @@ final class Headroom {
         return heap == null || !wouldBeFull(heap, lackingBytes(heap, group), shardBytes(group));
     }
 
+    /** Whether the server would not be low on heap with this group too. The map, which every server caches, needs only to fit. */
+    boolean fitsWithRoomToSpare(GroupEntry group, String server) {
+        Heap heap = heaps.get(server);
+        return (heap == null || group.getId() == Topology.MAP_GROUP)
+                ? fits(group, server)
+                : HeapBudget.leavesRoomToSpare(shareWith(heap, lackingBytes(heap, group), shardBytes(group)));
+    }
+
     private static boolean wouldBeFull(Heap heap, long moreBytes, long shardBytes) {
+        return HeapBudget.isFull(shareWith(heap, moreBytes, shardBytes));
+    }
+
+    private static double shareWith(Heap heap, long moreBytes, long shardBytes) {
         long largestBytes = Math.max(heap.largestBytes, shardBytes);
-        return HeapBudget.wouldBeFull(
+        return HeapBudget.shareWith(
                 heap.reported, heap.comingBytes + moreBytes, Math.max(0, largestBytes - heap.reportedLargestBytes));
     }
 

@@ -19,6 +19,7 @@ public final class HeapBudget {
     /** For what replicas take when they are empty. */
     private static final double CROWDED_SHARE = 0.25;
 
+    private static final double GROWTH_SHARE = 0.42;
     private static final double WARN_SHARE = 0.45;
     private static final double FULL_SHARE = 0.6;
     /** Leaves room for the batch that was under way when the server filled. */
@@ -59,10 +60,10 @@ public final class HeapBudget {
         };
     }
 
-    /** As {@link #isFull}, once the server holds more and its largest shard has grown. */
-    static boolean wouldBeFull(Heartbeat server, long moreBytes, long largestShardGrowthBytes) {
+    /** The server's {@link #share} once it holds more and its largest shard has grown. */
+    static double shareWith(Heartbeat server, long moreBytes, long largestShardGrowthBytes) {
         double growthBytes = moreBytes + (double) SPARE_COPIES * largestShardGrowthBytes;
-        return server.getHeapShare() + growthBytes / server.getUsableHeapBytes() >= FULL_SHARE;
+        return server.getHeapShare() + growthBytes / server.getUsableHeapBytes();
     }
 
     private static long emptyBytes(int replicas) {
@@ -108,9 +109,18 @@ public final class HeapBudget {
         return server.getHeapShare() >= WARN_SHARE;
     }
 
+    /** Whether a quarter of what the replicas may take stays free, even once the logs of new ones have grown. */
+    static boolean leavesRoomToSpare(double share) {
+        return share < GROWTH_SHARE;
+    }
+
     /** Whether the server takes no more replicas, and the cluster nothing that would grow it for good. */
     public static boolean isFull(Heartbeat server) {
-        return server.getHeapShare() >= FULL_SHARE;
+        return isFull(server.getHeapShare());
+    }
+
+    static boolean isFull(double share) {
+        return share >= FULL_SHARE;
     }
 
     /** Whether the cluster also refuses what would grow it until the next tidying. */

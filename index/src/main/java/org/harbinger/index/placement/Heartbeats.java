@@ -96,7 +96,7 @@ final class Heartbeats {
     }
 
     /**
-     * A leader that is slow delays the reads of all three replicas, so none is handed to a process that just began. One
+     * A leader that is slow delays the reads of every replica, so none is handed to a process that just began. One
      * whose disk is full would have to hand it on.
      */
     boolean canTakeLead(String server) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Topology;
@@ -33,9 +34,9 @@ final class IdleServers {
         return topology.cluster().getBarredServersList().contains(server);
     }
 
-    /** The entry with the list, if that should change. A map that lacks a copy bars no more of those who could give it one. */
+    /** The entry with the list, if that should change. A map with under three copies bars no more of those who could give it one. */
     List<Entry> changes(Topology topology, long nowNanos) {
-        boolean whole = MapWitnesses.serversOf(topology, Topology.MAP_GROUP).size() >= PlacementDraft.COPIES;
+        boolean whole = MapWitnesses.serversOf(topology, Topology.MAP_GROUP).size() >= Replicas.SMALLEST_SIZE;
         List<String> barred = topology.servers().stream()
                 .filter(server -> isBarred(topology, server.name())
                         ? isIdle(topology, server) || backForNanos(topology, server, nowNanos) < BARRED_NANOS

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.index.map.wire.GroupEntry;
 
 /**
@@ -33,7 +34,7 @@ final class Moves {
 
     Optional<Move> bestTo(String target, List<GroupEntry> movable) {
         List<List<String>> inUse = layout.usableCopysetsOf(target);
-        List<String> fresh = layout.newCopyset(target);
+        List<String> fresh = layout.newCopyset(target, Replicas.LARGEST_SIZE);
         List<Move> moves = new ArrayList<>();
         for (GroupEntry group : movable) {
             List<String> servers = group.getWantedList();
@@ -42,7 +43,7 @@ final class Moves {
                 continue;
             }
             inUse.forEach(copyset -> consider(group, copyset, 0, moves));
-            consider(group, fresh, 1, moves);
+            consider(group, fresh.subList(0, Math.min(fresh.size(), servers.size())), 1, moves);
             for (String source : servers) {
                 consider(
                         group,

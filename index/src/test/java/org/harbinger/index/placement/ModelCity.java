@@ -12,7 +12,9 @@ import java.util.stream.IntStream;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Settings;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Delta;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.GroupEntry;
@@ -37,9 +39,11 @@ final class ModelCity {
 
     int rounds;
 
-    ModelCity(long seed, int servers, int zones) {
+    ModelCity(long seed, int servers, int zones, int replicas) {
         this.random = new Random(seed);
         this.zones = zones;
+        write(List.of(Entries.of(Entries.withSettings(
+                ClusterEntry.getDefaultInstance(), Settings.DEFAULT.withReplicas(replicas, replicas)))));
         addServers(servers);
         PlacementDraft layout = layout();
         layout.add(GroupEntry.newBuilder());
@@ -116,7 +120,7 @@ final class ModelCity {
 
     /**
      * The share of queries, of about {@code sensors} each, that a holder of their centre cannot answer alone, or with
-     * {@code anyHolder} that none of the three can.
+     * {@code anyHolder} that none can.
      */
     double crossing(int sensors, boolean anyHolder) {
         Random sample = new Random(1);
@@ -129,7 +133,7 @@ final class ModelCity {
                     .toArray();
             double radius = distances[20] * Math.sqrt(sensors / (20.0 * SENSORS_A_POINT));
             List<String> holders = new ArrayList<>(holdersAt(centre[0], centre[1]));
-            holders = anyHolder ? holders : new ArrayList<>(List.of(holders.get(sample.nextInt(3))));
+            holders = anyHolder ? holders : new ArrayList<>(List.of(holders.get(sample.nextInt(holders.size()))));
             for (double angle = 0; angle < 2 * Math.PI; angle += Math.PI / 8) {
                 holders.retainAll(
                         holdersAt(centre[0] + radius * Math.sin(angle), centre[1] + radius * Math.cos(angle) / 0.62));

@@ -354,7 +354,7 @@ class SearchTest {
 
     @Test
     void aLaterPageDoesNotWaitForASilentShardOnceForEachRing() {
-        TestCluster cluster = new TestCluster(5, 5);
+        TestCluster cluster = TestCluster.withThreeCopies(5, 5);
         List<Sensor> sensors = IntStream.range(0, 12)
                 .mapToObj(i -> Sensor.of("d" + i, KIND, "north", 51.5 + i * 1e-5, -0.125))
                 .toList();
@@ -375,7 +375,7 @@ class SearchTest {
 
     @Test
     void aHerdPastWhatTheReplicasCanHoldIsRefusedAndTheRestAnsweredWhole() {
-        TestCluster cluster = new TestCluster(5, 5);
+        TestCluster cluster = TestCluster.withThreeCopies(5, 5);
         cluster.register(5);
         cluster.runSeconds(20);
         List<String> holders =

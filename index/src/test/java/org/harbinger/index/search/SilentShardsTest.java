@@ -22,7 +22,7 @@ class SilentShardsTest {
     private static final long PATIENCE_MILLIS = 5_000;
     private static final String COORDINATOR = "s0";
 
-    private final TestCluster cluster = new TestCluster(11, 9);
+    private final TestCluster cluster = TestCluster.withThreeCopies(11, 9);
 
     private final List<CompletableFuture<Answer>> searches = new ArrayList<>();
     private final List<String> late = new ArrayList<>();

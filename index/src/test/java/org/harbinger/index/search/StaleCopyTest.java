@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** A shard's only replica that is left has missed a sensor's move to a shard that is well. */
 class StaleCopyTest {
-    private final TestCluster cluster = new TestCluster(5, 7);
+    private final TestCluster cluster = TestCluster.withThreeCopies(5, 7);
     private final List<Sensor> sensors = cluster.register(200);
 
     private Topology map;

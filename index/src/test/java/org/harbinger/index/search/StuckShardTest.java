@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class StuckShardTest {
     private static final int SENSORS = 400;
 
-    private final TestCluster cluster = new TestCluster(5, 7);
+    private final TestCluster cluster = TestCluster.withThreeCopies(5, 7);
     private final List<Sensor> sensors = cluster.register(SENSORS);
 
     private Topology map;

@@ -105,7 +105,9 @@ public final class ClusterRoutes {
                 fields.number("quality_poll_s", old.qualityPollSeconds()),
                 fields.number("anonymous_queries_per_s", old.anonymousQueriesPerSecond()),
                 fields.integer("dead_after_s", old.deadAfterSeconds()),
-                fields.number("app_reads_per_hour", old.appReadsPerHour()));
+                fields.number("app_reads_per_hour", old.appReadsPerHour()),
+                fields.integer("replicas", old.replicas()),
+                fields.integer("metadata_replicas", old.metadataReplicas()));
         Objects.requireNonNull(change.apply(Settings.DEFAULT));
         return change;
     }

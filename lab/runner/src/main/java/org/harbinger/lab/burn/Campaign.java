@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.lab.report.Report;
 
 /** Burns seeds on several threads. It prints each failure as it is found, and the totals at the end. */
@@ -19,6 +20,9 @@ public final class Campaign {
     private final boolean traced;
     private final SortedSet<Long> failedSeeds = new TreeSet<>();
     private final Map<String, Long> totals = new TreeMap<>();
+    /** By the number of servers: seeds, those that forced a recovery, those that waited, and those that did neither. */
+    private final Map<Integer, int[]> seedsBySize = new TreeMap<>();
+
     private long seeds;
 
     /** With {@code traced}, it also prints every fault and every step of the operator, among the servers' logs. */
@@ -55,8 +59,7 @@ public final class Campaign {
         count("events", result.events());
         count("replicas compared", result.replicasCompared());
         count("faults", result.faults());
-        count("forced recoveries", result.forcedRecoveries());
-        count("seeds that forced one", Math.min(1, result.forcedRecoveries()));
+        countSteps(result);
         Report report = result.report();
         if (report != null) {
             count("queries", report.queries().sent());
@@ -66,12 +69,31 @@ public final class Campaign {
         }
     }
 
+    private void countSteps(Burn.Result result) {
+        OperatorSteps steps = result.steps();
+        count("forced recoveries", steps.forced());
+        count("waits for the operator", steps.waits());
+        count("steps after disasters", steps.afterDisasters());
+        int[] row = seedsBySize.computeIfAbsent(result.servers(), _ -> new int[4]);
+        row[0]++;
+        row[1] += Math.min(1, steps.forced());
+        row[2] += Math.min(1, steps.waits());
+        row[3] += steps.forced() + steps.waits() == 0 ? 1 : 0;
+        if (steps.forced() > 0 && result.servers() >= Replicas.LARGEST_SIZE) {
+            out.println("seed " + result.seed() + " forced a recovery on " + result.servers() + " servers");
+        }
+    }
+
     private void count(String what, long number) {
         totals.merge(what, number, Long::sum);
     }
 
     private synchronized void printTotals() {
         totals.forEach((what, total) -> out.printf(Locale.ROOT, "%-24s %,16d%n", what, total));
+        out.println("Seeds that needed the operator, apart from planned disasters:");
+        out.println("servers   seeds  forced  waited neither");
+        seedsBySize.forEach((servers, row) ->
+                out.printf(Locale.ROOT, "%7d %7d %7d %7d %7d%n", servers, row[0], row[1], row[2], row[3]));
         out.println((seeds - failedSeeds.size()) + " of " + seeds + " seeds passed"
                 + (failedSeeds.isEmpty() ? "" : "; failed: " + failedSeeds));
         out.flush();

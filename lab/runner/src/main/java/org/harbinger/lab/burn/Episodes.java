@@ -64,7 +64,7 @@ final class Episodes {
                 });
             });
         }
-        if (plan.has(FaultKind.OLD_DISK)) {
+        if (plan.has(FaultKind.OLD_DISK) || plan.has(FaultKind.OLD_DISK_BESIDE_PAUSE)) {
             at(episode.fromMillis() - MARGIN_MILLIS, chaos::copyDisks);
         }
         if (episode.has(FaultKind.DISASTER)) {

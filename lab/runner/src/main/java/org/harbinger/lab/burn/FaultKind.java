@@ -61,10 +61,24 @@ enum FaultKind {
     /** A backup as it begins, and a restore into the same cluster as it ends. */
     RESTORE,
     /** Several servers are lost at once, or all. It takes a recovery, or a new cluster, and a restore. */
-    DISASTER;
+    DISASTER,
 
-    /** Whether only {@link Plan#isWide wide} seeds draw it. */
-    boolean isWide() {
-        return compareTo(STOP) >= 0;
+    // Only large seeds draw those that follow. Each hits two or more voters of one group at once.
+
+    TWO_LOSE_POWER,
+    /** Two are lost for good, and new servers join. */
+    TWO_REPLACED,
+    TWO_WIPED,
+    /** One is lost for good, and some or all of the others are killed and start again. */
+    REPLACE_BESIDE_RESTARTS,
+    /** The leader pauses with a write under way, and a follower comes back on an old disk. */
+    OLD_DISK_BESIDE_PAUSE;
+
+    /** The lowest seed that draws it. Lower ones keep the plans under which some of them once failed. */
+    long firstSeed() {
+        if (compareTo(TWO_LOSE_POWER) >= 0) {
+            return Plan.FIRST_LARGE_SEED;
+        }
+        return compareTo(STOP) >= 0 ? Plan.FIRST_WIDE_SEED : 0;
     }
 }

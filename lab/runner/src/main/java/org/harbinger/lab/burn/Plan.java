@@ -9,15 +9,16 @@ import java.util.random.RandomGenerator;
 /**
  * When which faults strike. They come in episodes: a few that overlap, then a calm in which the cluster must recover.
  * Each seed leaves out about half of the kinds, so that the rest meet one another far more often than in an even mix.
- *
- * @param isWide whether it draws from all the kinds, for a cluster of any size
  */
-record Plan(boolean isWide, List<Episode> episodes) {
+record Plan(long seed, List<Episode> episodes) {
     /** How long the cluster gets to be whole again after an episode. */
     static final long RECOVERY_MILLIS = 90_000;
 
-    /** Lower seeds keep the plans under which some of them once failed. */
+    /** From here on seeds draw more kinds of fault, for one to six servers. */
     static final long FIRST_WIDE_SEED = 10_000_000;
+
+    /** From here on they have four to nine servers, and also draw faults that hit two voters of a group. */
+    static final long FIRST_LARGE_SEED = 20_000_000;
 
     private static final List<Integer> WIDE_SIZES = List.of(1, 2, 3, 3, 3, 4, 5, 6);
     private static final int MOST_STRIKES = 5;
@@ -66,10 +67,9 @@ record Plan(boolean isWide, List<Episode> episodes) {
 
     /** Draws episodes that, with their calm, fit into {@code durationMillis}. */
     static Plan draw(long seed, RandomGenerator random, long durationMillis) {
-        boolean isWide = seed >= FIRST_WIDE_SEED;
         List<FaultKind> kinds = new ArrayList<>(List.of(FaultKind.CRASH));
         Arrays.stream(FaultKind.values())
-                .filter(kind -> (isWide || !kind.isWide()) && random.nextBoolean())
+                .filter(kind -> seed >= kind.firstSeed() && random.nextBoolean())
                 .forEach(kinds::add);
         List<Episode> episodes = new ArrayList<>();
         long calmFromMillis = 0;
@@ -80,7 +80,7 @@ record Plan(boolean isWide, List<Episode> episodes) {
                     + RECOVERY_MILLIS
                     + (episode.has(FaultKind.DISASTER) ? EXTRA_CALM_AFTER_DISASTER_MILLIS : 0);
             if (calmFromMillis > durationMillis) {
-                return new Plan(isWide, episodes);
+                return new Plan(seed, episodes);
             }
             episodes.add(episode);
         }
@@ -90,8 +90,15 @@ record Plan(boolean isWide, List<Episode> episodes) {
         return episodes.stream().anyMatch(episode -> episode.has(kind));
     }
 
+    boolean isWide() {
+        return seed >= FIRST_WIDE_SEED;
+    }
+
     int drawServers(RandomGenerator random) {
-        return isWide ? pick(random, WIDE_SIZES) : random.nextInt(5, 7);
+        if (seed >= FIRST_LARGE_SEED) {
+            return random.nextInt(4, 10);
+        }
+        return isWide() ? pick(random, WIDE_SIZES) : random.nextInt(5, 7);
     }
 
     List<Strike> strikes() {

@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Event.Action;
@@ -20,7 +21,7 @@ import org.harbinger.lab.replay.SimMachines;
 
 /**
  * Stands between a scenario's faults and the machines, and follows the loss of a server for good: which sensors it
- * led, and when every group has three copies without it.
+ * led, and when every group has all its copies without it.
  *
  * <p>In a twin run it spares the machines. A replay repeats exactly up to the first fault, so the twin picks the same
  * server and the same sensors.
@@ -30,7 +31,6 @@ final class Loss implements Machines {
 
     private static final long LOOK_AHEAD_MILLIS = 5000;
     private static final long LOOK_MILLIS = 1000;
-    private static final int COPIES = 3;
 
     private final Replay replay;
     private final City city;
@@ -81,14 +81,15 @@ final class Loss implements Machines {
 
     private void note(Fault fault, ClusterStatus status, boolean repairing) {
         groups = status.groups();
+        int copies = Math.clamp(status.servers().size() - 1, Replicas.SMALLEST_SIZE, Replicas.LARGEST_SIZE);
         boolean repaired = groups.stream()
-                .allMatch(group -> group.copies() >= COPIES && !group.members().contains(lost));
+                .allMatch(group -> group.copies() >= copies && !group.members().contains(lost));
         if (repairing && repaired && !groups.isEmpty() && Double.isNaN(repairSeconds)) {
             repairSeconds = (double) schedule.nowNanos() / 1e9 - (double) fault.atMillis() / 1e3;
         }
     }
 
-    /** From the loss until every group had three copies again; NaN if they never did. */
+    /** From the loss until every group had all its copies again; NaN if they never did. */
     double repairSeconds() {
         return repairSeconds;
     }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
@@ -27,7 +28,6 @@ public final class LocalCluster implements AutoCloseable {
     /** The hidden subcommand that runs a server on a {@link FaultyHost}. */
     public static final String FAULTY_INDEX = "faulty-index";
 
-    static final int REPLICAS = 3;
     private static final long BASE_MEGABYTES = 512;
     /** Several times what a replica of a sensor needs, so that the collector has room. */
     private static final long HEAP_BYTES_PER_REPLICA = 1500;
@@ -178,7 +178,7 @@ public final class LocalCluster implements AutoCloseable {
     private List<String> indexCommand(int index, int sensors, boolean faulty, int firstPort) {
         int count = layout.servers();
         // The survivors of a lost server take over its replicas.
-        long replicas = (long) sensors * REPLICAS / Math.max(REPLICAS, count - 1);
+        long replicas = (long) sensors * Replicas.LARGEST_SIZE / Math.max(Replicas.LARGEST_SIZE, count - 1);
         List<String> command = new ArrayList<>();
         if (!layout.pins().isEmpty()) {
             command.addAll(List.of("taskset", "--cpu-list", layout.pins().get(index)));

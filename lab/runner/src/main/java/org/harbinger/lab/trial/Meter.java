@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.harbinger.cluster.Replicas;
 
 /** Measures what the index servers use, from outside. */
 final class Meter {
@@ -60,7 +61,7 @@ final class Meter {
             }
         }
         long total = liveBytes.stream().mapToLong(Long::longValue).sum();
-        return new Memory(liveBytes, (double) total / sensors / Math.clamp(liveBytes.size(), 1, LocalCluster.REPLICAS));
+        return new Memory(liveBytes, (double) total / sensors / Math.clamp(liveBytes.size(), 1, Replicas.LARGEST_SIZE));
     }
 
     private static long liveBytes(long pid, Path histogram) throws IOException {

@@ -1,0 +1,91 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Zones;
+import org.harbinger.index.map.Server;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
+
+/**
+ * How many voters each group should have: five, or as many as there are servers, and never fewer than three. The settings
+ * can hold groups to three. So do zones, where more voters would let the loss of a zone stop a group
+ * that three would carry through it. journal/five-voters.md has the reasons.
+ */
+public final class VoterPolicy {
+    private final Zones zones;
+    private final Settings settings;
+    private final int servers;
+    private final int affordable;
+
+    /** For the servers that are neither down nor draining. */
+    public VoterPolicy(Topology topology) {
+        this(
+                topology,
+                topology.servers().stream()
+                        .filter(Server::isAvailable)
+                        .map(Server::name)
+                        .toList());
+    }
+
+    VoterPolicy(Topology topology, List<String> candidates) {
+        this.zones = zonesOf(topology);
+        this.settings = topology.settings();
+        this.servers = candidates.size();
+        this.affordable = safePrefix(mostApartFirst(candidates));
+    }
+
+    static Zones zonesOf(Topology topology) {
+        return new Zones(name -> {
+            Server server = topology.server(name);
+            return server == null ? "" : server.zone();
+        });
+    }
+
+    /** How many voters the map's entry for a group asks for, or would if there were three servers. */
+    static int plannedFor(GroupEntry group) {
+        return Math.max(Replicas.SMALLEST_SIZE, group.getWantedCount());
+    }
+
+    public int votersOf(GroupEntry group) {
+        return Math.clamp(affordable, Replicas.SMALLEST_SIZE, limitOf(group));
+    }
+
+    /** How many voters the group would have if its servers had no zones. */
+    public int votersWithoutZonesOf(GroupEntry group) {
+        return Math.clamp(servers, Replicas.SMALLEST_SIZE, limitOf(group));
+    }
+
+    /** How many of these servers to take, from the first on, so that no more zones can stop them than can stop the first three. */
+    int safePrefix(List<String> voters) {
+        int count = voters.size();
+        while (count > Replicas.SMALLEST_SIZE
+                && zones.blocking(voters.subList(0, count))
+                        > zones.blocking(voters.subList(0, Replicas.SMALLEST_SIZE))) {
+            count--;
+        }
+        return count;
+    }
+
+    private int limitOf(GroupEntry group) {
+        return group.hasShard() ? settings.replicas() : settings.metadataReplicas();
+    }
+
+    /** Up to five servers: one of each zone, then a second of each, and so on. */
+    private List<String> mostApartFirst(List<String> candidates) {
+        Map<String, Integer> taken = new HashMap<>();
+        Map<String, Integer> turns = new HashMap<>();
+        for (String server : candidates) {
+            String zone = zones.zoneOf().apply(server);
+            turns.put(server, zone.isEmpty() ? 1 : taken.merge(zone, 1, Integer::sum));
+        }
+        List<String> ordered = new ArrayList<>(candidates);
+        ordered.sort(Comparator.comparing(server -> turns.getOrDefault(server, 0)));
+        return ordered.subList(0, Math.min(ordered.size(), Replicas.LARGEST_SIZE));
+    }
+}
