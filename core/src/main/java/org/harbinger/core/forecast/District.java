@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.harbinger.api.Area.Circle;
 
 /** A few hundred sensors that lie together, and what they share. Any thread may read its weather and its outlook. */
 final class District implements Districts.Area {
@@ -26,8 +27,11 @@ final class District implements Districts.Area {
     final Weather spread = new Weather();
     final Courses courses = new Courses();
     final ObservedShifts observed = new ObservedShifts();
+    final PooledEvidence pooled = new PooledEvidence();
     volatile Outlook outlook = Outlook.CALM;
     volatile Hedge hedge = Hedge.NONE;
+    /** When another shard last told of a move nearby. See {@link Alerts}. */
+    volatile long alertedMillis = Track.NEVER;
 
     /** A district of some of this one's sensors, which starts from what this one knows. */
     District part(List<float[]> points) {
@@ -50,6 +54,11 @@ final class District implements Districts.Area {
         part.drawnSensors = points.size();
         part.locate();
         return part;
+    }
+
+    /** The circle of so many radii around it. */
+    Circle circle(float radii) {
+        return new Circle(lat, lon, (double) radii * radiusMeters);
     }
 
     float eastOf(double lon) {
@@ -96,7 +105,7 @@ final class District implements Districts.Area {
     }
 
     int evidenceBytes() {
-        return observed.bytes();
+        return observed.bytes() + PooledEvidence.BYTES;
     }
 
     void write(ByteBuffer out) {
@@ -109,10 +118,12 @@ final class District implements Districts.Area {
     /** What it knows of moves besides its courses. */
     void writeEvidence(ByteBuffer out) {
         observed.write(out);
+        pooled.write(out);
     }
 
     void readEvidence(ByteBuffer in) {
         observed.read(in);
+        pooled.read(in);
     }
 
     static District read(ByteBuffer in) {

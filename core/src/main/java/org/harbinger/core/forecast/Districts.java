@@ -122,10 +122,14 @@ final class Districts {
         };
     }
 
-    /** In metres from the middle of the Earth. */
     private float[] pointOf(int slot) {
-        double lat = Math.toRadians(table.lat(slot));
-        double lon = Math.toRadians(table.lon(slot));
+        return pointAt(table.lat(slot), table.lon(slot));
+    }
+
+    /** In metres from the middle of the Earth. */
+    static float[] pointAt(double latDegrees, double lonDegrees) {
+        double lat = Math.toRadians(latDegrees);
+        double lon = Math.toRadians(lonDegrees);
         double fromAxis = EARTH_METERS * StrictMath.cos(lat);
         return new float[] {
             (float) (fromAxis * StrictMath.cos(lon)),

@@ -34,12 +34,16 @@ final class Neighbours {
     /** News is half as likely to come this many districts away. */
     private static final float NEWS_REACH = 3;
 
+    /** A sensor whose last reading is younger than this may have been moved before that, and so says little. */
+    private static final long LEAST_POOLED_AGE_MILLIS = 60_000;
+
     private static final long HEDGE_MILLIS = 2000;
     /** A hedge that is further than this from a move is too small to show in an answer. */
     private static final float LEAST_NEARNESS = 0.02f;
 
     final Scale scale = new Scale();
     final Districts districts;
+    final Alerts alerts;
 
     private final Kind kind;
     private final IntConsumer forget;
@@ -57,6 +61,7 @@ final class Neighbours {
         this.kind = kind;
         this.forget = forget;
         districts = new Districts(table, kind.family() == Family.TWO_STATE ? 3 * USUAL_SENSORS : USUAL_SENSORS);
+        alerts = new Alerts(districts);
     }
 
     /** Gives a sensor's own curve the weather around it. */
@@ -86,7 +91,9 @@ final class Neighbours {
     /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
     Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
         District district = districts.of(slot);
-        if (rules.guardsMoves() && kind.family() != Family.TWO_STATE) {
+        if (rules.guardsMoves() && kind.family() == Family.TWO_STATE) {
+            pool(district, sensor, value);
+        } else if (rules.guardsMoves()) {
             sensor.teachSize(district.courses.best(), value);
             if (district.observed.learn(sensor.track, value, sensor.atMillis, scale)) {
                 changed.add(district);
@@ -96,6 +103,9 @@ final class Neighbours {
         float share = sensor.shareMoved(district.courses.best());
         Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis, rules) : null;
         publish(district, sensor);
+        if (news != null && news.size() != 0) {
+            alerts.noteConfirmed(district);
+        }
         if (news != null) {
             float chance = NEWS_CHANCE * share * share;
             for (District other : districts.all()) {
@@ -111,6 +121,32 @@ final class Neighbours {
             hedge(sensor.atMillis);
         }
         return district.courses.best();
+    }
+
+    /** Adds a reading of two states to the {@link PooledEvidence} of every district. */
+    private void pool(District own, Follower sensor, double value) {
+        if (sensor.ageMillis < LEAST_POOLED_AGE_MILLIS) {
+            return;
+        }
+        float upper = sensor.curve.atLeast(sensor.track.value, 1, sensor.ageMillis);
+        if (!own.outlook.courses().isEmpty()) {
+            upper = sensor.atLeast(own.outlook.courses(), 1, upper);
+        }
+        float[] evidence = new float[PooledEvidence.STATES];
+        for (int state = 0; state < evidence.length; state++) {
+            evidence[state] = PooledEvidence.of(state, value, value > 0 ? upper : 1 - upper, sensor.ageMillis);
+        }
+        for (District district : districts.all()) {
+            float closeness = closeness(own, district);
+            for (int state = 0; state < evidence.length; state++) {
+                PooledEvidence.Warning warning =
+                        district.pooled.add(state, closeness * evidence[state], sensor.atMillis);
+                if (warning != null) {
+                    district.courses.warn(warning, sensor.atMillis);
+                    publish(district, sensor);
+                }
+            }
+        }
     }
 
     /** Gives each district the hedge of the move that bears on it most. */

@@ -117,6 +117,11 @@ record Outlook(
         return sum;
     }
 
+    /** The chance that the district has turned since a time. */
+    float turnedSince(long millis) {
+        return Courses.turnedSince(courses, millis);
+    }
+
     /** How far its courses have gone, or soon will. */
     float reach(long nowMillis) {
         float sum = 0;
@@ -147,10 +152,7 @@ record Outlook(
     }
 
     /** The share of the district's forecasts that a reading now is expected to put right. */
-    float worth(int slot, long nowMillis, long lastMillis) {
-        if (lastMillis == Track.NEVER || Math.abs(nowMillis - lastMillis) < Courses.YOUNG_MILLIS / 2) {
-            return 0; // It has no reading from before a turn to compare with.
-        }
+    float worth(int slot, long nowMillis) {
         float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
         // Only a few sensors are on patrol at a time, or all would be read before the first could answer.
         boolean onPatrol =

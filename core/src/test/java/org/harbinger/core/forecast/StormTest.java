@@ -98,6 +98,31 @@ class StormTest {
     }
 
     @Test
+    void anotherShardsAlertBuysAFewReadsNearItAndMovesNoForecast() {
+        Town docks = calmTown(Kind.BIKE_DOCK);
+        docks.forecaster.alerts().takeUntold();
+        docks.weather = (slot, calm) -> slot < SIZE / 20 ? Math.max(0, calm - 8) : calm;
+        docks.run(2 * MINUTE, 10);
+        Town gauges = calmTown(Kind.RIVER_GAUGE);
+        float[] chances = gauges.probabilities(gauges.usualRange());
+        byte[] stored = gauges.forecaster.exportShared();
+        IntPredicate worthARead = slot -> gauges.forecaster.sharedWorth(slot, gauges.now) > 4;
+
+        docks.forecaster
+                .alerts()
+                .takeUntold()
+                .forEach(place -> gauges.forecaster.alerts().hear(place, gauges.now));
+
+        assertThat(IntStream.range(0, SIZE / 4).filter(worthARead)).hasSizeBetween(40, 120);
+        assertThat(IntStream.range(0, SIZE).filter(StormTest::isFar).filter(worthARead))
+                .isEmpty();
+        assertThat(gauges.probabilities(gauges.usualRange())).isEqualTo(chances);
+        assertThat(gauges.forecaster.exportShared()).isEqualTo(stored);
+        gauges.run(10 * MINUTE, 3);
+        assertThat(IntStream.range(0, SIZE).filter(worthARead)).hasSizeLessThan(10);
+    }
+
+    @Test
     void aLevelThatRisesOverMinutesIsFollowedWithoutReadingEveryGauge() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         long front = town.now;

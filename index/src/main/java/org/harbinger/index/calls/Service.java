@@ -25,6 +25,8 @@ public enum Service {
     SENSORS_READ(50),
     /** The planners of one shard exchange demand and advice. */
     DEMAND(18),
+    /** A shard's leader tells the shards around it that its sensors have moved together. */
+    SHIFT_ALERT(51),
     CONTACT_AUDIT(19),
     /** A server asks whether another that has been quiet is still there. */
     PING(40),

@@ -56,6 +56,7 @@ public final class Shards {
     private final ContactTotals contactTotals;
     private final QualitySurvey quality;
     private final QueryRelay relay;
+    private final ShiftAlerts alerts;
     private final AtomicBoolean tidying = new AtomicBoolean();
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
@@ -71,6 +72,7 @@ public final class Shards {
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
+        this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, this::beatOf);
         rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.networkLoop(), this::onLeader));
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
@@ -123,6 +125,10 @@ public final class Shards {
                 .filter(Objects::nonNull)
                 .map(contents -> contents.planner().quality())
                 .toList();
+    }
+
+    ShiftAlerts alerts() {
+        return alerts;
     }
 
     Host host() {
