@@ -52,7 +52,10 @@ public final class Alerts {
         for (District district : districts.all()) {
             boolean knows = isLately(district.alertedMillis, nowMillis)
                     || district.courses.turnedSince(nowMillis - SAME_FRONT_MILLIS) > 0.5f;
-            if (!knows && district.metersTo(centre) < reach.radiusMeters() + district.radiusMeters) {
+            // Until a sensor has been read twice, the whole shard is one district that has no place.
+            boolean near = district.drawnSensors == 0
+                    || district.metersTo(centre) < reach.radiusMeters() + district.radiusMeters;
+            if (near && !knows) {
                 district.alertedMillis = nowMillis;
             }
         }

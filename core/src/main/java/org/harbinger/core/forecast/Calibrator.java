@@ -50,8 +50,11 @@ final class Calibrator {
 
     private final LogOddsFilter slow = new LogOddsFilter(FAULTS, Profile.DAY_MILLIS / 2);
     private final LogOddsFilter quick = new LogOddsFilter(SPELLS, Profile.HOUR_MILLIS / 10);
-    /** A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. */
-    private final boolean hasSpells;
+    /**
+     * A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. So there only
+     * the districts that have moved share a spell, which pools what each has too few readings to show.
+     */
+    private final int firstSpellCell;
     /** The slow shifts, followed with a lag, so that one burst of failures is not taken for a lasting fault. */
     private final float[] lasting = new float[CELLS];
     /** The share of each cell in the test in hand. */
@@ -62,7 +65,7 @@ final class Calibrator {
     private volatile float[] shifts = new float[CELLS];
 
     Calibrator(Family family) {
-        hasSpells = family != Family.TWO_STATE;
+        firstSpellCell = family == Family.TWO_STATE ? MOVED * KNOTS.length : 0;
     }
 
     /** Corrects a chance of being at least at some edge, given the chance that the sensor's district has moved. */
@@ -99,10 +102,11 @@ final class Calibrator {
         }
         float weight = (expected ? THINNING : 1) * Maths.square(tested(ageMillis));
         slow.learn(shares, logOdds, reached, weight);
-        if (hasSpells) {
+        if (firstSpellCell == 0 || moved > 0) {
             for (int cell = 0; cell < CELLS; cell++) {
                 logOdds += shares[cell] * lasting[cell];
             }
+            Arrays.fill(shares, 0, firstSpellCell, 0);
             quick.learn(shares, logOdds, reached, weight);
         }
     }
@@ -147,7 +151,7 @@ final class Calibrator {
             lasting[cell] += caughtUp * (slow.shifts[cell] - lasting[cell]);
             float stated = KNOTS[cell % KNOTS.length];
             float riskier = -Math.signum(stated);
-            float spell = Maths.limit(quick.shifts[cell], LARGEST_SPELL);
+            float spell = cell < firstSpellCell ? 0 : Maths.limit(quick.shifts[cell], LARGEST_SPELL);
             float raised = Math.max(0, riskier * lasting[cell] + Math.max(0, riskier * spell));
             corrected[cell] = stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
         }

@@ -39,10 +39,6 @@ final class Courses {
     private static final float SLIGHT_KEPT = 0.7f;
 
     private static final float LEAST_TOLD_SLOPE_CHANCE = 0.9f;
-    /** The chance that a move which pooled evidence shows around a district has come to the district itself. */
-    private static final float WARNING_CHANCE = 0.7f;
-
-    private static final float LEAST_WARNED_WEIGHT = 0.05f;
 
     private final List<Course> beam = new ArrayList<>(List.of(new Course(1)));
     private long readMillis;
@@ -301,25 +297,6 @@ final class Courses {
         add(best, move.startingAt(startMillis), (chance - known) / 2);
         settle(nowMillis);
         return true;
-    }
-
-    /** Gives most of the weight to a move of two states that the readings all around have shown. */
-    void warn(PooledEvidence.Warning warning, long nowMillis) {
-        for (Course course : List.copyOf(beam)) {
-            boolean made = course.turnMillis() > nowMillis - YOUNG_MILLIS
-                    && course.last().size() * warning.sign() > 0;
-            if (!made && course.weight > LEAST_WARNED_WEIGHT) {
-                float level = course.level(nowMillis);
-                long startMillis = Math.max(warning.startMillis(), course.turnMillis() + 1);
-                Move move = level * warning.sign() < 0
-                        ? Move.step(startMillis, -level, 0.1f * level)
-                        : Move.step(
-                                startMillis, warning.sign() * StateFollower.USUAL_SHARE, StateFollower.USUAL_SHARE / 3);
-                branch(course, move, WARNING_CHANCE * course.weight);
-                course.weight *= 1 - WARNING_CHANCE;
-            }
-        }
-        settle(nowMillis);
     }
 
     /** Whether the course's last move is a step that may be the start of a neighbour's slope. */

@@ -27,7 +27,6 @@ final class District implements Districts.Area {
     final Weather spread = new Weather();
     final Courses courses = new Courses();
     final ObservedShifts observed = new ObservedShifts();
-    final PooledEvidence pooled = new PooledEvidence();
     volatile Outlook outlook = Outlook.CALM;
     volatile Hedge hedge = Hedge.NONE;
     /** When another shard last told of a move nearby. See {@link Alerts}. */
@@ -105,7 +104,7 @@ final class District implements Districts.Area {
     }
 
     int evidenceBytes() {
-        return observed.bytes() + PooledEvidence.BYTES;
+        return observed.bytes();
     }
 
     void write(ByteBuffer out) {
@@ -118,12 +117,10 @@ final class District implements Districts.Area {
     /** What it knows of moves besides its courses. */
     void writeEvidence(ByteBuffer out) {
         observed.write(out);
-        pooled.write(out);
     }
 
     void readEvidence(ByteBuffer in) {
         observed.read(in);
-        pooled.read(in);
     }
 
     static District read(ByteBuffer in) {

@@ -34,9 +34,6 @@ final class Neighbours {
     /** News is half as likely to come this many districts away. */
     private static final float NEWS_REACH = 3;
 
-    /** A sensor whose last reading is younger than this may have been moved before that, and so says little. */
-    private static final long LEAST_POOLED_AGE_MILLIS = 60_000;
-
     private static final long HEDGE_MILLIS = 2000;
     /** A hedge that is further than this from a move is too small to show in an answer. */
     private static final float LEAST_NEARNESS = 0.02f;
@@ -91,9 +88,7 @@ final class Neighbours {
     /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
     Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
         District district = districts.of(slot);
-        if (rules.guardsMoves() && kind.family() == Family.TWO_STATE) {
-            pool(district, sensor, value);
-        } else if (rules.guardsMoves()) {
+        if (rules.guardsMoves() && kind.family() != Family.TWO_STATE) {
             sensor.teachSize(district.courses.best(), value);
             if (district.observed.learn(sensor.track, value, sensor.atMillis, scale)) {
                 changed.add(district);
@@ -121,32 +116,6 @@ final class Neighbours {
             hedge(sensor.atMillis);
         }
         return district.courses.best();
-    }
-
-    /** Adds a reading of two states to the {@link PooledEvidence} of every district. */
-    private void pool(District own, Follower sensor, double value) {
-        if (sensor.ageMillis < LEAST_POOLED_AGE_MILLIS) {
-            return;
-        }
-        float upper = sensor.curve.atLeast(sensor.track.value, 1, sensor.ageMillis);
-        if (!own.outlook.courses().isEmpty()) {
-            upper = sensor.atLeast(own.outlook.courses(), 1, upper);
-        }
-        float[] evidence = new float[PooledEvidence.STATES];
-        for (int state = 0; state < evidence.length; state++) {
-            evidence[state] = PooledEvidence.of(state, value, value > 0 ? upper : 1 - upper, sensor.ageMillis);
-        }
-        for (District district : districts.all()) {
-            float closeness = closeness(own, district);
-            for (int state = 0; state < evidence.length; state++) {
-                PooledEvidence.Warning warning =
-                        district.pooled.add(state, closeness * evidence[state], sensor.atMillis);
-                if (warning != null) {
-                    district.courses.warn(warning, sensor.atMillis);
-                    publish(district, sensor);
-                }
-            }
-        }
     }
 
     /** Gives each district the hedge of the move that bears on it most. */

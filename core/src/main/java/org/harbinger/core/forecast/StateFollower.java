@@ -6,7 +6,7 @@ package org.harbinger.core.forecast;
  */
 final class StateFollower extends Follower {
     /** A share that nothing is known of is taken to be about this, give or take half. */
-    static final float USUAL_SHARE = 0.4f;
+    private static final float USUAL_SHARE = 0.4f;
 
     private static final float MOST_SHARE = 0.97f;
     private static final float NUDGE = 0.02f;

@@ -11,7 +11,7 @@ import org.harbinger.api.Family;
 import org.junit.jupiter.api.Test;
 
 class CalibratorTest {
-    private final Calibrator calibrator = new Calibrator(Family.CONTINUOUS);
+    private Calibrator calibrator = new Calibrator(Family.CONTINUOUS);
     private final SplittableRandom random = new SplittableRandom(1);
     private long now = Town.START;
 
@@ -41,6 +41,18 @@ class CalibratorTest {
 
         assertThat(calibrator.correct(Maths.sigmoid(2), HOUR, 1)).isCloseTo(Maths.sigmoid(1), within(0.04f));
         assertThat(calibrator.correct(Maths.sigmoid(2), HOUR, 0)).isCloseTo(Maths.sigmoid(2), within(0.03f));
+    }
+
+    @Test
+    void movedDistrictsOfTwoStatesShareASpellThatCalmOnesDoNot() {
+        calibrator = new Calibrator(Family.TWO_STATE);
+        for (int round = 0; round < 6; round++) {
+            test(10_000, HOUR, 1, stated -> stated + 1);
+            test(10_000, HOUR, 0, stated -> stated + 1);
+        }
+
+        assertThat(calibrator.correct(0.5f, HOUR, 1)).isCloseTo(Maths.sigmoid(1), within(0.05f));
+        assertThat(calibrator.correct(0.5f, HOUR, 0)).isCloseTo(0.5f, within(0.05f));
     }
 
     @Test
