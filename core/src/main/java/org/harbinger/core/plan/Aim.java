@@ -7,7 +7,7 @@ final class Aim {
 
     static final double HOUR_SECONDS = 3600;
     static final double DAY_SECONDS = 24 * HOUR_SECONDS;
-    /** A herd or a storm is judged over this long. */
+    /** A herd is judged over this long. */
     static final double EVENT_SECONDS = 900;
 
     /** The tolerance: this part of the poller's errors, plus this share of the answers. */

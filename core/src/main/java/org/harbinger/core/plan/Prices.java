@@ -75,16 +75,23 @@ final class Prices {
         return multipliers[Constraint.HOURLY_FALSE.ordinal()].tolerance();
     }
 
-    /** On the leader, with the answers of the last few seconds, and the usual demand on sensors that only reads keep current. */
-    void steer(Tally[] tallies, boolean catchingUp, double seconds, double listedSensors, double answersPerSecond) {
+    /**
+     * On the leader, with the answers of the last few seconds, and the usual demand on sensors that only reads keep current.
+     *
+     * @param paced whether reads are waiting for their turn, as after a start or an outage, or in a storm. Paying more then
+     *     buys nothing, and a multiplier that rose meanwhile would overspend for hours (integrator wind-up).
+     */
+    void steer(Tally[] tallies, boolean paced, double seconds, double listedSensors, double answersPerSecond) {
         if (listedSensors > 0) {
             sensorHoursPerAnswer =
                     Math.min(MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * answersPerSecond));
         }
         for (Constraint constraint : CONSTRAINTS) {
-            // After a start or an outage nearly all is unchecked until its turn comes, whatever is paid.
-            if (!(catchingUp && constraint == Constraint.UNCHECKED)) {
-                multipliers[constraint.ordinal()].step(tallies[constraint.part.ordinal()], seconds, pollSeconds);
+            Tally tally = tallies[constraint.part.ordinal()];
+            if (paced) {
+                multipliers[constraint.ordinal()].hold(tally, seconds, pollSeconds);
+            } else {
+                multipliers[constraint.ordinal()].step(tally, seconds, pollSeconds);
             }
         }
         publish();

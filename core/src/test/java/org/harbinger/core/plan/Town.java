@@ -171,6 +171,13 @@ final class Town implements Reads {
         }
     }
 
+    /** Frees the even bays among the first so many. */
+    void freeEveryOther(int bays) {
+        for (int bay = 0; bay < bays; bay += 2) {
+            free[bay] = true;
+        }
+    }
+
     /** Returns the contacts made meanwhile. */
     List<Contact> pass(int seconds, Query... eachSecond) {
         int before = contacts.size();

@@ -1,0 +1,88 @@
+package org.harbinger.core.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A storm frees every other bay as far as it reaches, in a town where all were taken and nobody asks. */
+class StormBudgetTest {
+    private static final int BAYS = 8000;
+    private static final int MINUTE = 60;
+
+    private final Town town = Town.still(BAYS, 7200);
+    private int next;
+
+    private void blow(int stormBays) {
+        town.pass(2 * MINUTE);
+        town.freeEveryOther(stormBays);
+        town.poll(121);
+        town.pass(10);
+    }
+
+    /** Asks for a read of the next bay in turn, which is worth five prices. */
+    private @Nullable Reason request(int from, int to, Purpose purpose) {
+        int slot = from + (next += 37) % (to - from);
+        return town.leader.request(slot, 5 * (float) town.leader.price(), purpose, town.nowMillis, town);
+    }
+
+    private int readsInAMinute(int stormBays) {
+        int admitted = 0;
+        for (int second = 0; second < MINUTE; second++) {
+            town.pass(1);
+            for (int tries = 0; tries < 40; tries++) {
+                admitted += request(0, stormBays, Purpose.AHEAD) == null ? 1 : 0;
+            }
+        }
+        return admitted;
+    }
+
+    /** A shard that has made no reads yet is taken to make 3 a sensor-hour, and the storm adds 2. */
+    @ParameterizedTest
+    @ValueSource(ints = {BAYS / 2, BAYS / 4})
+    void aStormCostsInProportionToItsSensorsHoweverManyReadsAreWorthwhile(int stormBays) {
+        blow(stormBays);
+        readsInAMinute(stormBays);
+
+        assertThat(readsInAMinute(stormBays)).isCloseTo((int) (stormBays * 5.0 / 60), withinPercentage(20));
+    }
+
+    @Test
+    void aSpentBudgetStillServesWaitingQueriesAndSensorsOutsideTheStorm() {
+        blow(BAYS / 4);
+        readsInAMinute(BAYS / 4);
+
+        List<Reason> ahead = new ArrayList<>();
+        IntStream.range(0, 20).forEach(_ -> ahead.add(request(0, BAYS / 8, Purpose.AHEAD)));
+        assertThat(Collections.frequency(ahead, Reason.BUDGET)).isGreaterThan(15);
+        assertThat(request(0, BAYS / 8, Purpose.QUERY)).isNull();
+        assertThat(request(BAYS / 2, BAYS, Purpose.AHEAD)).isNull();
+    }
+
+    @Test
+    void errorsThatComeWhileReadsWaitTheirTurnDoNotLowerThePrice() {
+        Town stale = new Town(BAYS);
+        Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE)
+                .withWaitMillis(0);
+        stale.nowMillis += 3_600_000;
+        stale.pass(2 * MINUTE, everywhere);
+        double before = stale.leader.price();
+
+        stale.pass(5 * MINUTE, everywhere);
+
+        assertThat(stale.leader.price()).isGreaterThan(0.8 * before);
+    }
+}
