@@ -41,6 +41,9 @@ final class Calibrator {
     /** More than this is a broken model. Mending that at once would hide it from the estimate of errors, and its warning. */
     private static final float LARGEST_SPELL = 2.5f;
 
+    /** A district's courses learn from the same readings, and a few dozen of two states would mostly add noise to that. */
+    private static final float STATE_SPELL_WEIGHT = 0.25f;
+
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
 
     /** A network knows least about its tails, which are an extrapolation. */
@@ -55,6 +58,8 @@ final class Calibrator {
      * the districts that have moved share a spell, which pools what each has too few readings to show.
      */
     private final int firstSpellCell;
+
+    private final float spellWeight;
     /** The slow shifts, followed with a lag, so that one burst of failures is not taken for a lasting fault. */
     private final float[] lasting = new float[CELLS];
     /** The share of each cell in the test in hand. */
@@ -66,6 +71,7 @@ final class Calibrator {
 
     Calibrator(Family family) {
         firstSpellCell = family == Family.TWO_STATE ? MOVED * KNOTS.length : 0;
+        spellWeight = family == Family.TWO_STATE ? STATE_SPELL_WEIGHT : 1;
     }
 
     /** Corrects a chance of being at least at some edge, given the chance that the sensor's district has moved. */
@@ -107,7 +113,7 @@ final class Calibrator {
                 logOdds += shares[cell] * lasting[cell];
             }
             Arrays.fill(shares, 0, firstSpellCell, 0);
-            quick.learn(shares, logOdds, reached, weight);
+            quick.learn(shares, logOdds, reached, spellWeight * weight);
         }
     }
 
