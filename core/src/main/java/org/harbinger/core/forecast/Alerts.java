@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Area;
+import org.harbinger.core.table.SensorTable;
 
 /**
  * What shards of any kind tell each other of their moves: where one has just been confirmed. A front that has moved the docks
@@ -26,10 +27,12 @@ public final class Alerts {
     /** In neighbours' reads: enough for a read at the ordinary price, and not where reads are scarce. */
     private static final float WORTH = 8;
 
+    private final SensorTable table;
     private final Districts districts;
     private final List<Area.Circle> untold = new ArrayList<>();
 
-    Alerts(Districts districts) {
+    Alerts(SensorTable table, Districts districts) {
+        this.table = table;
         this.districts = districts;
     }
 
@@ -73,7 +76,7 @@ public final class Alerts {
             return 0;
         }
         float waited = (float) Math.abs(nowMillis - alertedMillis) / FADE_MILLIS;
-        long lot = HashCommon.murmurHash3(((nowMillis / FADE_MILLIS) << 32) | slot) >>> 40;
+        long lot = HashCommon.murmurHash3(nowMillis / FADE_MILLIS + (table.cell(slot) ^ ((long) slot << 32))) >>> 40;
         return lot < WATCHED_SHARE / Maths.square(1 + waited) * (1 << 24) ? WORTH : 0;
     }
 }
