@@ -24,10 +24,13 @@ final class Holders {
     /** A kind, and a square on the ground or the whole of it. */
     record Place(String kind, int row, int column) {
         static @Nullable Place of(Query query) {
-            if (query.area() instanceof Area.Circle circle) {
-                return new Place(query.kind(), square(circle.lat()), square(circle.lon()));
+            Area.Point anchor = query.area().anchor();
+            if (anchor == null) {
+                return new Place(query.kind(), Integer.MIN_VALUE, 0);
             }
-            return query.area() instanceof Area.Box ? null : new Place(query.kind(), Integer.MIN_VALUE, 0);
+            return query.area().hasDistances()
+                    ? new Place(query.kind(), square(anchor.lat()), square(anchor.lon()))
+                    : null;
         }
 
         private static int square(double degrees) {

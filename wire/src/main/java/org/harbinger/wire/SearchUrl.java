@@ -35,11 +35,11 @@ public final class SearchUrl {
     /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out. */
     public static String of(Query query) {
         StringBuilder url = new StringBuilder(160).append(PATH + "?kind=").append(Url.encode(query.kind()));
-        if (query.area() instanceof Area.Circle circle) {
-            url.append("&lat=" + circle.lat() + "&lon=" + circle.lon() + "&radius=" + circle.radiusMeters());
-        } else if (query.area() instanceof Area.Box box) {
-            url.append("&bbox=" + box.west() + "," + box.south() + "," + box.east() + "," + box.north());
-        }
+        url.append(query.area()
+                .<String>match(
+                        circle -> "&lat=" + circle.lat() + "&lon=" + circle.lon() + "&radius=" + circle.radiusMeters(),
+                        box -> "&bbox=" + box.west() + "," + box.south() + "," + box.east() + "," + box.north(),
+                        everywhere -> ""));
         Range range = query.range();
         url.append(bounds(range));
         Query defaults = Query.of(query.kind(), query.area(), range, query.mode());

@@ -10,6 +10,8 @@ public final class Shape {
     /** About a centimetre, which is far more than any rounding. */
     private static final double SLACK_DEGREES = 1e-7;
 
+    private static final Area.Circle NO_CIRCLE = new Area.Circle(0, 0, 0);
+
     private final double south;
     private final double north;
     private final double west;
@@ -42,8 +44,11 @@ public final class Shape {
         north = box.north();
         west = box.west();
         east = box.east();
-        round = area instanceof Area.Circle;
-        Area.Circle circle = area instanceof Area.Circle given ? given : new Area.Circle(0, 0, 0);
+        round = area.hasDistances();
+        Area.Circle circle = switch (area) {
+            case Area.Circle itself -> itself;
+            case Area.Box _, Area.Everywhere _ -> NO_CIRCLE;
+        };
         centreLat = circle.lat();
         centreLon = circle.lon();
         radiusMeters = Math.abs(circle.radiusMeters()); // Not -0.0, whose sign would put the centre outside.
@@ -85,7 +90,8 @@ public final class Shape {
     private boolean isWithin(double degrees, double minLat, double maxLat, double minLon, double maxLon) {
         double northward = gap(maxLat - centreLat, centreLat - minLat);
         double eastward = gap(maxLon - centreLon, centreLon - minLon) * mostLonScale;
-        return Math.sqrt(northward * northward + eastward * eastward) < degrees - SLACK_DEGREES;
+        double reach = degrees - SLACK_DEGREES;
+        return reach > 0 && northward * northward + eastward * eastward < reach * reach;
     }
 
     private static double gap(double one, double other) {

@@ -30,12 +30,15 @@ final class Places {
     private static final double QUIET_SHARE = 0.75;
 
     /** Where the latest rush was. A herd may lie across the edge of a cell, and must still count as one. */
-    private record Rush(Area.Circle circle, int bucket) {
-        boolean holds(Area.Circle other) {
-            double north = other.lat() - circle.lat();
-            double east = (other.lon() - circle.lon()) * StrictMath.cos(Math.toRadians(circle.lat()));
-            double reach = circle.radiusMeters() / 6 / 111_000;
-            return other.radiusMeters() == circle.radiusMeters() && north * north + east * east < reach * reach;
+    private record Rush(Area.Point anchor, double reachMeters, int bucket) {
+        boolean holds(Area.Point other, double otherReachMeters) {
+            if (otherReachMeters != reachMeters) {
+                return false;
+            }
+            double north = other.lat() - anchor.lat();
+            double east = (other.lon() - anchor.lon()) * StrictMath.cos(Math.toRadians(anchor.lat()));
+            double reach = reachMeters / 6 / 111_000;
+            return north * north + east * east < reach * reach;
         }
     }
 
@@ -65,8 +68,9 @@ final class Places {
         // Steady demand has its own small rushes, by chance.
         int rush = RUSH_QUERIES + (int) Math.max(0, lately[bucket] / 5 - RUSH_QUERIES / 2.0);
         if (nowMillis - rushBeganMillis[bucket] <= RUSH_MILLIS && ++rushQueries[bucket] >= rush) {
-            if (area instanceof Area.Circle circle && nowMillis >= crowdedUntilMillis[bucket]) {
-                latestRush = new Rush(circle, bucket);
+            Area.Point anchor = area.anchor();
+            if (anchor != null && area.hasDistances() && nowMillis >= crowdedUntilMillis[bucket]) {
+                latestRush = new Rush(anchor, area.reachMeters(), bucket);
             }
             crowdedUntilMillis[bucket] = nowMillis + CROWDED_MILLIS;
         }
@@ -85,7 +89,7 @@ final class Places {
 
     /** A place is quiet if it is in the less asked half of those that are asked about. */
     Part part(Area area, long nowMillis) {
-        if (area instanceof Area.Everywhere) {
+        if (area.isEverywhere()) {
             return Part.ALL;
         }
         if (nowMillis < crowdedUntilMillis[herdBucket(area)]) {
@@ -114,12 +118,11 @@ final class Places {
     /** A wide query is like any other within a good part of its radius. */
     private int herdBucket(Area area) {
         Rush rush = latestRush;
-        if (rush != null && area instanceof Area.Circle circle && rush.holds(circle)) {
+        Area.Point anchor = area.anchor();
+        if (rush != null && anchor != null && rush.holds(anchor, area.reachMeters())) {
             return rush.bucket;
         }
-        int doublings = area instanceof Area.Circle circle
-                ? Math.clamp(Math.getExponent(circle.radiusMeters() / 400), 0, 15)
-                : 0;
+        int doublings = area.hasDistances() ? Math.clamp(Math.getExponent(area.reachMeters() / 400), 0, 15) : 0;
         long key = (cell(area) >>> (PLACE_SHIFT + 2 * doublings)) * 16 + doublings;
         return (int) HashCommon.murmurHash3(key) & (HERD_BUCKETS - 1);
     }
@@ -129,10 +132,7 @@ final class Places {
     }
 
     private static long cell(Area area) {
-        return switch (area) {
-            case Area.Circle circle -> Cells.of(circle.lat(), circle.lon());
-            case Area.Box box -> Cells.of((box.south() + box.north()) / 2, (box.west() + box.east()) / 2);
-            case Area.Everywhere _ -> Cells.END;
-        };
+        Area.Point anchor = area.anchor();
+        return anchor == null ? Cells.END : Cells.of(anchor.lat(), anchor.lon());
     }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
+import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.core.advice.Advice;
+import org.harbinger.core.geo.AreaCodec;
 import org.harbinger.core.plan.wire.AppDebts;
 import org.harbinger.core.plan.wire.Bulletin;
 import org.harbinger.core.plan.wire.Sample;
@@ -59,7 +61,7 @@ class SpoiltAdviceTest {
 
     private static Sample.Builder sample() {
         return Sample.newBuilder()
-                .addAllArea(List.of(0.005, 0.0, 200.0))
+                .setArea(AreaCodec.encode(new Area.Circle(0.005, 0, 200)))
                 .setMin(1)
                 .setMax(1)
                 .setWeight(1);

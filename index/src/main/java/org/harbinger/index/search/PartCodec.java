@@ -1,9 +1,7 @@
 package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.Objects;
-import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Field;
@@ -11,6 +9,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.core.geo.AreaCodec;
 import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
@@ -56,14 +55,10 @@ final class PartCodec {
     }
 
     static QuerySpec encode(Query query) {
-        List<Double> area = switch (query.area()) {
-            case Area.Circle(double lat, double lon, double radiusMeters) -> List.of(lat, lon, radiusMeters);
-            case Area.Box(double west, double south, double east, double north) -> List.of(west, south, east, north);
-            case Area.Everywhere _ -> List.of();
-        };
+
         return QuerySpec.newBuilder()
                 .setKind(query.kind())
-                .addAllArea(area)
+                .setArea(AreaCodec.encode(query.area()))
                 .setMin(query.range().min())
                 .setMax(query.range().max())
                 .setMode(query.mode().ordinal())
@@ -77,14 +72,10 @@ final class PartCodec {
     }
 
     static Query decode(QuerySpec spec, boolean texts) {
-        Area area = switch (spec.getAreaCount()) {
-            case 3 -> new Area.Circle(spec.getArea(0), spec.getArea(1), spec.getArea(2));
-            case 4 -> new Area.Box(spec.getArea(0), spec.getArea(1), spec.getArea(2), spec.getArea(3));
-            default -> Area.EVERYWHERE;
-        };
+
         return new Query(
                 spec.getKind(),
-                area,
+                AreaCodec.decode(spec.getArea()),
                 new Range(spec.getMin(), spec.getMax()),
                 Mode.values()[spec.getMode()],
                 spec.getWaitMs(),

@@ -66,13 +66,14 @@ final class Ranking {
     private void look(Consumer<List<ShardPart>> then) {
         startedNanos = gathering.nowWithSuspendsNanos();
         float weight = doubted == 0 ? 1 : 0;
-        if (!(query.area() instanceof Area.Circle circle)) {
+        Area.Point anchor = query.area().anchor();
+        if (anchor == null || !query.area().hasDistances()) {
             gathering.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), weight);
             return;
         }
-        ShardRange home = topology.shardAt(query.kind(), Cells.of(circle.lat(), circle.lon()));
+        ShardRange home = topology.shardAt(query.kind(), Cells.of(anchor.lat(), anchor.lon()));
         Round atHome = new Round(gathering, first -> {
-            Query nearer = narrowed(circle, best(first));
+            Query nearer = narrowed(best(first));
             deciding = nearer.area();
             Round around = round(then);
             first.forEach(around::add);
@@ -91,12 +92,12 @@ final class Ranking {
         return new Round(gathering, query.limit(), current -> best(current, Set.of()), then);
     }
 
-    private Query narrowed(Area.Circle circle, Rows found) {
+    private Query narrowed(Rows found) {
         int last = query.limit() - 1;
         if (found.size() <= last || tier(found, last) > 0) {
             return query;
         }
-        return query.withArea(new Area.Circle(circle.lat(), circle.lon(), found.distanceMeters(last)));
+        return query.withArea(query.area().within(found.distanceMeters(last)));
     }
 
     private Rows best(List<ShardPart> parts) {
@@ -106,7 +107,7 @@ final class Ranking {
 
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all, Set<String> staleCopies) {
-        boolean byDistance = query.area() instanceof Area.Circle;
+        boolean byDistance = query.area().hasDistances();
         Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
                 .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);

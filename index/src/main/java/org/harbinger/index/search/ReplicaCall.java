@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.failover.Call;
@@ -53,7 +52,7 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
         return new Terms(
                 Repeats.ONE_ROUND,
                 waitMillis * 1_000_000,
-                query.area() instanceof Area.Circle ? SLOW_NANOS : LARGE_SLOW_NANOS,
+                query.area().hasDistances() ? SLOW_NANOS : LARGE_SLOW_NANOS,
                 deadlineMillis * 1_000_000);
     }
 

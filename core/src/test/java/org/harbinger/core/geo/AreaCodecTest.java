@@ -1,0 +1,35 @@
+package org.harbinger.core.geo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.List;
+import org.harbinger.api.Area;
+import org.harbinger.core.geo.wire.AreaSpec;
+import org.junit.jupiter.api.Test;
+
+class AreaCodecTest {
+    @Test
+    void everyShapeArrivesAsItWasSent() throws Exception {
+        List<Area> areas = List.of(
+                Area.EVERYWHERE,
+                new Area.Circle(51.5, -0.12, 2_000),
+                new Area.Circle(0, 0, 0),
+                new Area.Box(170, -10, -170, 20),
+                new Area.Box(0, 0, 0, 0));
+
+        assertThat(areas.stream().<Class<?>>map(Area::getClass)).contains(Area.class.getPermittedSubclasses());
+        for (Area area : areas) {
+            assertThat(AreaCodec.decode(
+                            AreaSpec.parseFrom(AreaCodec.encode(area).toByteString())))
+                    .isEqualTo(area);
+        }
+    }
+
+    @Test
+    void aShapeOfALaterReleaseIsNotTakenForEverywhere() throws Exception {
+        AreaSpec ninthShape = AreaSpec.parseFrom(new byte[] {9 << 3 | 2, 0});
+
+        assertThatIllegalArgumentException().isThrownBy(() -> AreaCodec.decode(ninthShape));
+    }
+}
