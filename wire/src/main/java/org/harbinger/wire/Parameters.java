@@ -5,21 +5,34 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberInput;
 
 /** The parameters of a query string. Every method refuses a bad one by name. */
 public final class Parameters {
+    /** It gives the same numbers as the JDK's parser, which is several times slower for a coordinate with all its digits. */
+    private static final boolean FAST_PARSER = true;
+
     private final Map<String, String> values = new LinkedHashMap<>();
 
     Parameters(String query) {
-        for (String pair : query.split("&", -1)) {
-            if (!pair.isEmpty()) {
-                int equals = pair.indexOf('=');
-                String name = Url.decode(
-                        "query", equals < 0 ? pair : pair.substring(0, equals).replace('+', ' '));
-                String value = equals < 0 ? "" : pair.substring(equals + 1).replace('+', ' ');
+        String spaced = query.replace('+', ' ');
+        for (int start = 0, end; start < spaced.length(); start = end + 1) {
+            end = indexOrEnd(spaced, '&', start, spaced.length());
+            if (end > start) {
+                int equals = indexOrEnd(spaced, '=', start, end);
+                String name = Url.decode("query", spaced.substring(start, equals));
+                String value = equals == end ? "" : spaced.substring(equals + 1, end);
                 Refusal.require(values.put(name, Url.decode(name, value)) == null, name, "is given twice");
             }
         }
+    }
+
+    private static int indexOrEnd(String text, char wanted, int from, int end) {
+        int at = from;
+        while (at < end && text.charAt(at) != wanted) {
+            at++;
+        }
+        return at;
     }
 
     /** Refuses any other parameter: a misspelt filter must not widen a search in silence. {@code where.KEY} stands for any key. */
@@ -84,7 +97,7 @@ public final class Parameters {
     static double parseNumber(String name, String text) {
         double number = Double.NaN;
         try {
-            number = hasOnlyDecimalCharacters(text) ? Double.parseDouble(text) : Double.NaN;
+            number = hasOnlyDecimalCharacters(text) ? NumberInput.parseDouble(text, FAST_PARSER) : Double.NaN;
         } catch (NumberFormatException e) {
             // Refused below.
         }
