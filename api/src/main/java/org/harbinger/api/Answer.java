@@ -50,7 +50,7 @@ public record Answer(
      */
     public Answer demoteExpired(Query query, long nowNanos) {
         Counts updated = counts;
-        for (int row = 0; row < rows.size(); row++) {
+        for (int row = rows.nextVerified(0); row < rows.size(); row = rows.nextVerified(row + 1)) {
             // Later pages carry the first page's counts, which need not include this row as verified.
             if (rows.demoteIfExpired(row, query, kindMaxAgeSeconds, nowNanos)
                     && query.cursor() == null

@@ -174,10 +174,19 @@ public record Query(
 
     /** The label of a sensor that is not verified and matches with this probability (NaN if unknown). */
     public Label labelFor(float probability) {
-        // Compared as floats, so that a probability printed as 0.9 passes a confidence of 0.9.
-        if (probability >= (float) confidence && confidence < 1) {
+        if (probability >= leastPredicted()) {
             return Label.PREDICTED_MATCH;
         }
-        return probability < (float) rejectBelow ? Label.REJECTED : Label.UNCHECKED;
+        return probability < leastNotRejected() ? Label.REJECTED : Label.UNCHECKED;
+    }
+
+    /** The least probability of a predicted match. It is a float, so that one printed as 0.9 passes a confidence of 0.9. */
+    public float leastPredicted() {
+        return confidence < 1 ? (float) confidence : Float.POSITIVE_INFINITY;
+    }
+
+    /** The least probability that is not rejected. It is never above {@link #leastPredicted}. */
+    public float leastNotRejected() {
+        return (float) rejectBelow;
     }
 }

@@ -19,8 +19,21 @@ final class Latest {
     }
 
     long millis(int slot) {
-        long entry = (long) ENTRY.getOpaque(entries, slot);
+        return millisOf((long) ENTRY.getOpaque(entries, slot));
+    }
+
+    private static long millisOf(long entry) {
         return entry == 0 ? Track.NEVER : (entry >> 1) - 1;
+    }
+
+    /** Gives both for each of some slots, from index 0 of the arrays. */
+    void read(int[] slots, int from, int to, long[] millis, boolean[] stuck) {
+        long[] current = entries;
+        for (int i = from; i < to; i++) {
+            long entry = (long) ENTRY.getOpaque(current, slots[i]);
+            millis[i - from] = millisOf(entry);
+            stuck[i - from] = (entry & 1) != 0;
+        }
     }
 
     boolean isStuck(int slot) {

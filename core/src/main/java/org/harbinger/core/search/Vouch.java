@@ -26,9 +26,12 @@ public record Vouch(long tickMillis, long termStartMillis, long askedAtNanos, lo
 
     /** Whether a reading sent at this tick was still fresh when the search began. */
     public boolean covers(long sentTickMillis) {
-        return sentTickMillis >= termStartMillis
-                && sentTickMillis > 0
-                && tickMillis + heldMillis - sentTickMillis < LIFE_MILLIS;
+        return sentTickMillis >= earliestTickWithin(LIFE_MILLIS);
+    }
+
+    /** The earliest tick that this {@link #covers}, and that was at most so long before the search began. */
+    long earliestTickWithin(long limitMillis) {
+        return Math.max(Math.max(1, termStartMillis), tickMillis + heldMillis - Math.min(limitMillis, LIFE_MILLIS - 1));
     }
 
     /** When a reading that this {@link #covers} runs out, on this process's monotonic clock. */

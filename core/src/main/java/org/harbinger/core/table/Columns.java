@@ -87,6 +87,11 @@ record Columns(
         CELL.setRelease(hot, slot * STRIDE + STATE, (hot[slot * STRIDE + STATE] & ~(long) mask) | bits);
     }
 
+    /** A number that changes with each reading, and when the sensor goes out of service or comes back. */
+    static int version(long state) {
+        return ((int) (state >>> 32) << 16) | ((int) state & SensorTable.OUT_OF_SERVICE);
+    }
+
     /** One word of a slot's line, without the lock. */
     long word(int slot, int field) {
         return hot[slot * STRIDE + field];
@@ -105,7 +110,7 @@ record Columns(
         return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
-    /** Copies each slot's line as of one moment, but for its ledger. A frozen or removed slot shows no reading. */
+    /** Copies each slot's line. All but its ledger is as of one moment. A frozen or removed slot shows no reading. */
     void copyLines(int[] slots, int from, int to, long[] out) {
         long[] lines = hot;
         for (int i = from; i < to; i++) {
@@ -125,6 +130,7 @@ record Columns(
         long state = (long) CELL.getAcquire(lines, at + STATE);
         out[copy + STATE] = state;
         out[copy + SENT_TICK] = lines[at + SENT_TICK];
+        out[copy + FULL_AT] = lines[at + FULL_AT];
         out[copy + LAT] = lines[at + LAT];
         out[copy + LON] = lines[at + LON];
         out[copy + VALUE] = lines[at + VALUE];

@@ -1,6 +1,5 @@
 package org.harbinger.core.table;
 
-import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 
 /**
@@ -13,11 +12,15 @@ public final class RowReader {
     /** The most sensors in a tile. Their lines fit in the nearest cache. */
     public static final int TILE = 64;
 
-    private static final ThreadLocal<long[]> LINES = ThreadLocal.withInitial(() -> new long[TILE * Columns.STRIDE]);
+    private record Scratch(int[] slots, long[] lines, int[] idStarts, int[] idEnds) {
+        static final ThreadLocal<Scratch> OWN = ThreadLocal.withInitial(
+                () -> new Scratch(new int[TILE], new long[TILE * Columns.STRIDE], new int[TILE], new int[TILE]));
+    }
 
     private final Columns columns;
     private final IdColumn.Packed ids;
-    private final long[] lines = LINES.get();
+    private final Scratch tile = Scratch.OWN.get();
+    private final long[] lines = tile.lines;
 
     RowReader(Columns columns, IdColumn ids) {
         this.columns = columns;
@@ -26,6 +29,7 @@ public final class RowReader {
 
     /** Makes these slots the tile, numbered from 0. One that is frozen or removed shows no reading. */
     public void read(int[] slots, int from, int to) {
+        System.arraycopy(slots, from, tile.slots, 0, to - from);
         columns.copyLines(slots, from, to, lines);
     }
 
@@ -49,19 +53,64 @@ public final class RowReader {
         return word(sensor, Columns.SENT_TICK);
     }
 
-    /** Appends a row with the id, the place and the reading, and gives its index. */
-    public int addTo(
-            Rows rows, int sensor, int slot, Label label, float probability, int ageSeconds, double distanceMeters) {
-        int row = rows.addId(ids.text(), ids.start(slot), ids.start(slot + 1), label);
-        rows.setForecast(row, probability, ageSeconds);
-        rows.setPlace(
-                row,
-                Double.longBitsToDouble(word(sensor, Columns.LAT)),
-                Double.longBitsToDouble(word(sensor, Columns.LON)),
-                distanceMeters);
-        rows.setReading(row, value(sensor), word(sensor, Columns.SEQ), takenAtMillis(sensor));
-        rows.setVerifiedUntilNanos(row, 0);
-        return row;
+    public long fullAtMillis(int sensor) {
+        return word(sensor, Columns.FULL_AT);
+    }
+
+    public boolean isRemoved(int sensor) {
+        return has(sensor, SensorTable.REMOVED);
+    }
+
+    /** A number that changes with each reading, and when the sensor goes out of service or comes back. */
+    public int version(int sensor) {
+        return Columns.version(word(sensor, Columns.STATE));
+    }
+
+    /** Gives the {@link #version} that each of some slots has in the table now, at the slot's own index. */
+    public void readVersions(int[] slots, int from, int to, int[] versions) {
+        for (int i = from; i < to; i++) {
+            versions[i] = Columns.version(columns.word(slots[i], Columns.STATE));
+        }
+    }
+
+    /**
+     * The first index, from {@code from} on, whose slot has one of some flags in the table now, or a reading that was taken within
+     * some time of a moment. It is {@code to} if there is none.
+     */
+    public int nextFlaggedOrRead(int[] slots, int from, int to, int flags, long aroundMillis, long withinMillis) {
+        int i = from;
+        while (i < to
+                && (columns.word(slots[i], Columns.STATE) & flags) == 0
+                && Math.abs(aroundMillis - columns.word(slots[i], Columns.TAKEN_AT)) > withinMillis) {
+            i++;
+        }
+        return i;
+    }
+
+    /**
+     * Appends a row for each of some sensors of the tile, with all that does not depend on the query: the id, the place and the
+     * reading. It gives the first one's index. The caller sets the rest, as after {@link Rows#addIds}.
+     */
+    public int addTo(Rows rows, int from, int to) {
+        int[] slots = tile.slots;
+        int[] idStarts = tile.idStarts;
+        int[] idEnds = tile.idEnds;
+        for (int sensor = from; sensor < to; sensor++) {
+            idStarts[sensor] = ids.start(slots[sensor]);
+            idEnds[sensor] = ids.start(slots[sensor] + 1);
+        }
+        int firstRow = rows.addIds(ids.text(), idStarts, idEnds, from, to);
+        for (int sensor = from; sensor < to; sensor++) {
+            int row = firstRow + sensor - from;
+            rows.setPlace(
+                    row,
+                    Double.longBitsToDouble(word(sensor, Columns.LAT)),
+                    Double.longBitsToDouble(word(sensor, Columns.LON)),
+                    Double.NaN);
+            rows.setReading(row, value(sensor), word(sensor, Columns.SEQ), takenAtMillis(sensor));
+            rows.setVerifiedUntilNanos(row, 0);
+        }
+        return firstRow;
     }
 
     private long word(int sensor, int field) {

@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Area;
-import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
@@ -93,7 +92,7 @@ class SensorTableTest {
         while (writer.isAlive()) {
             reader.read(new int[] {slot}, 0, 1);
             Rows rows = new Rows(1);
-            reader.addTo(rows, 0, slot, Label.UNCHECKED, 0, 0, 0);
+            reader.addTo(rows, 0, 1);
             long tick = reader.sentTickMillis(0);
             torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
         }

@@ -6,7 +6,6 @@ import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Area;
-import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
@@ -53,7 +52,7 @@ public final class TableRaces {
             RowReader sensor = table.reader();
             sensor.read(new int[] {0}, 0, 1);
             Rows rows = new Rows(1);
-            sensor.addTo(rows, 0, 0, Label.UNCHECKED, 0, 0, 0);
+            sensor.addTo(rows, 0, 1);
             seen.r1 = (long) rows.value(0);
             seen.r2 = rows.seq(0);
             seen.r3 = rows.takenAtMillis(0);

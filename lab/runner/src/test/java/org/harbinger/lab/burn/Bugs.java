@@ -206,7 +206,7 @@ public final class Bugs {
     /** Evidence is shown as half as old as it is. */
     public static final class AgeHalved {
 
-        @Replaces(call = "Rows.setForecast", in = "core.table.RowReader")
+        @Replaces(call = "Rows.setForecast", in = "core.search.Labeller")
         public static void setForecast(Rows rows, int row, float probability, int ageSeconds) {
             rows.setForecast(row, probability, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
         }
