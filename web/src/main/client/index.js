@@ -6,9 +6,6 @@ export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
 export { HarbingerError, Unanswered } from "./servers.js";
 
-/** How long counted matches stay verified if an older server gives no time for them. */
-const COUNTED_MS = 1000;
-
 /** Searches for one user: across its answers, in the order in which they resolve, no sensor's `seq` goes back. */
 export class HarbingerClient {
   #servers;
@@ -47,9 +44,9 @@ export class HarbingerClient {
       for (const candidate of /** @type {Answer} */ (body).candidates) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
       }
-      // Later pages only repeat the first one's totals.
+      // A count that comes with no time verifies nothing. Later pages only repeat the first one's totals.
       if (query.cursor === undefined && onlyCounted(body) > 0) {
-        body.counted_until_ms = sentMs + (body.counted_for_ms ?? COUNTED_MS);
+        body.counted_until_ms = sentMs + (body.counted_for_ms ?? 0);
       }
       return this.#delivery.deliver(ticket, query, body);
     } catch (error) {

@@ -363,7 +363,7 @@ paths:
       tags: [Access]
       summary: List apps' keys
       parameters:
-        - {name: hashes, in: query, schema: {type: boolean}, description: "Add each secret's hash, for a backup"}
+        - {name: hashes, in: query, schema: {type: boolean}, description: "Add each secret's hash, for a backup. It is a 409 without a User-Agent header, or for a `harbinger` command that is older than the cluster."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -8,47 +8,49 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.Release;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The requests with which the commands of 0.1.0 list the sensors, and begin a restore. */
+/** The requests with which the commands of earlier releases begin a backup or a restore. */
 @Timeout(120)
 class OlderCommandTest {
     @TempDir
     Path folder;
 
     @Test
-    void theirBackupsAreRefusedAndOtherListingsAreNot() throws IOException {
+    void aCommandThatIsOlderThanTheClusterTakesAndRestoresNoBackup() throws IOException {
+        int version = ClusterVersion.SPOKEN.newest();
+        List<String> older =
+                List.of("", agent("harbinger/0.2.0"), agent("harbinger/9 (cluster version " + (version - 1) + ")"));
+        List<String> others = List.of(
+                agent("curl/8"),
+                agent(Release.USER_AGENT),
+                agent("harbinger/9 (cluster version " + (version + 1) + ")"));
         try (OneServer server = new OneServer(folder)) {
-            assertThat(list(server, "limit=10000&models=true", "")).contains(" 409 ", "0.1.0");
-            assertThat(list(server, "limit=10000&models=false", "")).contains(" 409 ");
-            assertThat(list(server, "part=0&parts=4&limit=10000&models=true", ""))
-                    .contains(" 409 ");
-
-            assertThat(list(server, "limit=10000&models=true", "User-Agent: curl/8\r\n"))
-                    .contains(" 200 ");
-            assertThat(list(server, "limit=100&models=true", "")).contains(" 200 ");
-            assertThat(list(server, "limit=10000", "")).contains(" 200 ");
-            assertThat(server.operator.listSensors(null, 10_000, true).join().sensors())
-                    .isEmpty();
-        }
-    }
-
-    @Test
-    void theirRestoresAreRefused() throws IOException {
-        try (OneServer server = new OneServer(folder)) {
-            assertThat(send(server, "PUT /v1/restores/current", "")).contains(" 409 ", "0.1.0");
-            assertThat(send(server, "POST /v1/restores", "")).contains(" 409 ", "0.1.0");
+            for (String agent : older) {
+                for (String request :
+                        List.of("GET /v1/keys?hashes=true", "PUT /v1/restores/current", "POST /v1/restores")) {
+                    assertThat(send(server, request, agent)).contains(" 409 ", "older than the cluster");
+                }
+                assertThat(send(server, "GET /v1/sensors?limit=10000&models=true", agent))
+                        .contains(" 200 ");
+                assertThat(send(server, "GET /v1/keys", agent)).contains(" 200 ");
+            }
             assertThat(Wholeness.basisOf(server.operator).incomplete()).isFalse();
 
-            assertThat(send(server, "PUT /v1/restores/current", "User-Agent: curl/8\r\n"))
-                    .contains(" 200 ");
+            for (String agent : others) {
+                assertThat(send(server, "GET /v1/keys?hashes=true", agent)).contains(" 200 ");
+                assertThat(send(server, "PUT /v1/restores/current", agent)).contains(" 200 ");
+            }
         }
     }
 
-    private static String list(OneServer server, String parameters, String headers) throws IOException {
-        return send(server, "GET /v1/sensors?" + parameters, headers);
+    private static String agent(String name) {
+        return "User-Agent: " + name + "\r\n";
     }
 
     private static String send(OneServer server, String target, String headers) throws IOException {

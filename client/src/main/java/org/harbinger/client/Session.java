@@ -19,9 +19,6 @@ import org.harbinger.wire.SearchUrl;
  * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
  */
 public final class Session {
-    /** How long counted matches stay verified if an older server gives no time for them. */
-    private static final long COUNTED_NANOS = 1_000_000_000;
-
     private final ClientLane lane;
     private final Format format;
     private final Map<String, String> headers;
@@ -67,11 +64,11 @@ public final class Session {
         });
     }
 
-    /** Later pages only repeat the first one's totals. */
+    /** A count that comes with no time verifies nothing. Later pages only repeat the first one's totals. */
     private static Answer timed(Query query, Arrival arrival) {
         Answer answer = arrival.answer();
         return query.cursor() == null && answer.countedUntilNanos().isEmpty()
-                ? answer.countedUntil(arrival.sentNanos() + COUNTED_NANOS)
+                ? answer.countedUntil(arrival.sentNanos())
                 : answer;
     }
 

@@ -59,6 +59,9 @@ public final class AccessRoutes {
 
     private Map<String, List<KeyView>> list(Request request) {
         boolean withHashes = request.parameters().flag("hashes");
+        if (withHashes) {
+            CommandVersion.require(request, node.versions()); // Every release's backup asks for them.
+        }
         return Map.of("keys", keys().map(key -> view(key, withHashes, null)).toList());
     }
 

@@ -53,7 +53,7 @@ public final class ClusterRoutes {
                 TicketRoute.of(node.registry()),
                 Route.of("POST /v1/splits", OPERATOR, this::split),
                 new RecoveryRoute(node).route());
-        return Stream.concat(own.stream(), new RestoreRoutes(admin).routes().stream())
+        return Stream.concat(own.stream(), new RestoreRoutes(node).routes().stream())
                 .toList();
     }
 

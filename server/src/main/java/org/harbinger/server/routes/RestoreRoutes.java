@@ -15,6 +15,8 @@ import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Versions;
+import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.map.ApiKey;
@@ -31,9 +33,11 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
 public final class RestoreRoutes {
     private final Admin admin;
+    private final Versions versions;
 
-    RestoreRoutes(Admin admin) {
-        this.admin = admin;
+    RestoreRoutes(IndexNode node) {
+        this.admin = node.admin();
+        this.versions = node.versions();
     }
 
     List<Route> routes() {
@@ -105,7 +109,7 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Boolean> begin(Request request) {
-        OlderCommands.refuse(request);
+        CommandVersion.require(request, versions);
         return mark(request, true);
     }
 
@@ -156,7 +160,7 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Integer> prepare(Request request) {
-        OlderCommands.refuse(request);
+        CommandVersion.require(request, versions);
         long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
         Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
         request.write(() -> admin.beginRestore(highestSeq));

@@ -116,7 +116,6 @@ public final class SensorRoutes {
     }
 
     private SensorState.Page list(Request request) {
-        OlderCommands.refuseListing(request);
         Parameters given = request.parameters();
         int limit = given.integer("limit", DEFAULT_PAGE);
         Refusal.require(limit >= 1 && limit <= Registry.MAX_BATCH, "limit", "must be from 1 to 10000");

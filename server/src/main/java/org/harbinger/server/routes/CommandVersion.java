@@ -1,0 +1,27 @@
+package org.harbinger.server.routes;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Release;
+import org.harbinger.cluster.Versions;
+import org.harbinger.server.http.Request;
+
+/**
+ * Keeps a {@code harbinger} command that is older than the cluster from taking or restoring a backup. It would copy only
+ * the fields that it knows, and report success. Other programs are not checked, if they name themselves.
+ */
+final class CommandVersion {
+    private CommandVersion() {}
+
+    static void require(Request request, Versions versions) {
+        Release.newestVersionOf(request.headers().get(HttpHeaderNames.USER_AGENT))
+                .ifPresent(newest -> {
+                    if (newest < versions.inUse()) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "this harbinger command is older than the cluster, and would leave things out; use the command of"
+                                        + " the servers' release. Any other program must send a User-Agent header.");
+                    }
+                });
+    }
+}
