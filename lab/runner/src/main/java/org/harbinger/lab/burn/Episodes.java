@@ -45,6 +45,7 @@ final class Episodes {
         }
         fleet.noteCreation();
         plan.episodes().forEach(this::schedule);
+        MixedReleases.schedule(replay, plan, operator::hasSeenHealth, this::at, log);
     }
 
     private void schedule(Plan.Episode episode) {

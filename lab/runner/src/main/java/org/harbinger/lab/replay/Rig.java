@@ -5,7 +5,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.field.gateway.SensorField;
 import org.harbinger.field.gateway.Transmission;
@@ -30,6 +33,7 @@ public final class Rig {
     private final SensorField field;
     private final List<SimServer> servers = new ArrayList<>();
     private final List<SimGateway> gateways = new ArrayList<>();
+    private Function<SimServer, VersionRange> releases = _ -> ClusterVersion.SPOKEN;
     private int serversEver;
 
     /** Creates the machines, and starts none of them. */
@@ -79,6 +83,11 @@ public final class Rig {
         return all;
     }
 
+    /** Sets what chooses the cluster versions that a server speaks, each time that one starts. */
+    public void chooseReleasesBy(Function<SimServer, VersionRange> choice) {
+        releases = choice;
+    }
+
     /** Adds a machine with an empty disk, whose server joins the cluster once started. */
     public SimServer addServer() {
         String name = "index-" + serversEver++;
@@ -90,7 +99,11 @@ public final class Rig {
     /** A further machine with an empty disk, which is not among the {@link #servers} and which no app asks. */
     public SimServer unlistedServer(String name) {
         return new SimServer(
-                simulation, simulation.addMachine(name, Role.SERVER, LOOPS), () -> configOf(name), storage);
+                simulation,
+                simulation.addMachine(name, Role.SERVER, LOOPS),
+                () -> configOf(name),
+                storage,
+                server -> releases.apply(server));
     }
 
     /** Takes a server's machine away, until it is {@link #bringBack brought back}. */

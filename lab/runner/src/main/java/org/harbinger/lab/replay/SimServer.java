@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
@@ -42,6 +44,7 @@ public final class SimServer implements Station {
     private final Machine machine;
     private final UnaryOperator<ClusterConfig> storage;
     private final Map<Long, CompletableFuture<?>> openCalls = new LinkedHashMap<>();
+    private final Function<SimServer, VersionRange> release;
     private Supplier<NodeConfig> config;
     private @Nullable Founding founding;
     private @Nullable Life life;
@@ -52,7 +55,12 @@ public final class SimServer implements Station {
     private int unreadCalls;
 
     SimServer(
-            Simulation simulation, Machine machine, Supplier<NodeConfig> config, UnaryOperator<ClusterConfig> storage) {
+            Simulation simulation,
+            Machine machine,
+            Supplier<NodeConfig> config,
+            UnaryOperator<ClusterConfig> storage,
+            Function<SimServer, VersionRange> release) {
+        this.release = release;
         this.simulation = simulation;
         this.machine = machine;
         this.config = config;
@@ -102,14 +110,26 @@ public final class SimServer implements Station {
     public void start() {
         if (!machine.isUp() && !retired) {
             forgetLife();
+            VersionRange speaks = release.apply(this);
             Host host = machine.boot();
             host.loops().getFirst().execute(() -> {
-                IndexNode node = IndexNode.start(host, config.get(), storage);
-                life = new Life(host, node);
+                IndexNode node = IndexNode.start(
+                        host, config.get(), usual -> storage.apply(usual).speaking(speaks));
+                Life begun = new Life(host, node);
+                life = begun;
+                node.versions().mismatch().thenRun(() -> atClient(() -> exitAndRestart(begun)));
                 if (founding != null && config.get().mayCreateAtStart()) {
                     var _ = node.createCluster(founding);
                 }
             });
+        }
+    }
+
+    /** A server of the wrong release exits, and is started again, perhaps with another. */
+    private void exitAndRestart(Life ending) {
+        if (ending.equals(life)) {
+            crash();
+            start();
         }
     }
 
