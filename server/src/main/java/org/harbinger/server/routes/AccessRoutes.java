@@ -60,7 +60,7 @@ public final class AccessRoutes {
     private Map<String, List<KeyView>> list(Request request) {
         boolean withHashes = request.parameters().flag("hashes");
         if (withHashes) {
-            CommandVersion.require(request, node.versions()); // Every release's backup asks for them.
+            CommandVersion.require(request, node.clusterVersion()); // Every release's backup asks for them.
         }
         return Map.of("keys", keys().map(key -> view(key, withHashes, null)).toList());
     }

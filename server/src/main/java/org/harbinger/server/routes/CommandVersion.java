@@ -3,7 +3,6 @@ package org.harbinger.server.routes;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Release;
-import org.harbinger.cluster.Versions;
 import org.harbinger.server.http.Request;
 
 /**
@@ -13,10 +12,10 @@ import org.harbinger.server.http.Request;
 final class CommandVersion {
     private CommandVersion() {}
 
-    static void require(Request request, Versions versions) {
+    static void require(Request request, int clusterVersion) {
         Release.newestVersionOf(request.headers().get(HttpHeaderNames.USER_AGENT))
                 .ifPresent(newest -> {
-                    if (newest < versions.inUse()) {
+                    if (newest < clusterVersion) {
                         throw new Refusal(
                                 Refusal.Code.CONFLICT,
                                 "this harbinger command is older than the cluster, and would leave things out; use the command of"

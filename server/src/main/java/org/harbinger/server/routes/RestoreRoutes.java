@@ -15,7 +15,6 @@ import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
-import org.harbinger.cluster.Versions;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
@@ -33,11 +32,11 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
 public final class RestoreRoutes {
     private final Admin admin;
-    private final Versions versions;
+    private final IndexNode node;
 
     RestoreRoutes(IndexNode node) {
         this.admin = node.admin();
-        this.versions = node.versions();
+        this.node = node;
     }
 
     List<Route> routes() {
@@ -109,7 +108,7 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Boolean> begin(Request request) {
-        CommandVersion.require(request, versions);
+        CommandVersion.require(request, node.clusterVersion());
         return mark(request, true);
     }
 
@@ -160,7 +159,7 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Integer> prepare(Request request) {
-        CommandVersion.require(request, versions);
+        CommandVersion.require(request, node.clusterVersion());
         long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
         Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
         request.write(() -> admin.beginRestore(highestSeq));
