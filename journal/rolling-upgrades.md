@@ -50,7 +50,10 @@ The incomplete answers were not traced further, so a roll on saturated servers m
 
 In both runs a push got a 409 that named `upgrade finalize` while all servers ran the new build, and a 200 afterwards. The old build then refused the folder, and said that it was too old.
 
-BURN
+## In the burn
+
+Every third seed from 20,000,000 on mixes two releases that differ only in the versions that they speak. It uses the restarts that its faults bring, so the fault model and the plans of older seeds stay as they were.
+The first 13 such seeds passed, on one to six servers with three voters, and 13 of them reached the new version. None of the first ten had an old server return after a finalization; `RollingUpgradeTest` covers that.
 
 ## Old commands and old servers
 

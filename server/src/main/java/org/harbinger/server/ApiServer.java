@@ -88,7 +88,7 @@ public final class ApiServer implements AutoCloseable {
         metrics.showQuality(node.quality());
         metrics.countContacts(node.audit());
         metrics.watchField(node);
-        metrics.gauge("cluster.version", "The cluster version that this server uses", node.versions()::inUse);
+        metrics.gauge("cluster.version", "The cluster version that this server uses", node::clusterVersion);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
         metrics.gauge(
