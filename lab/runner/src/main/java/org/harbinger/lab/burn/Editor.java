@@ -84,6 +84,20 @@ final class Editor {
                 .thenCompose(_ -> readBack(subject));
     }
 
+    /** Gives every third sensor, once it is free, a budget of one read an hour and nothing else that would spare it reads. */
+    void lowerSomeBudgets() {
+        List<Subject> all = List.copyOf(subjects.values());
+        for (int i = 0; i < all.size(); i += 3) {
+            Subject subject = all.get(i);
+            subject.work = subject.work.thenCompose(_ -> {
+                Sensor plain = CityLoader.registration(world, subject.number, subject.spot);
+                Sensor frugal = new Sensor(
+                        plain.id(), plain.kind(), plain.gateway(), plain.lat(), plain.lon(), "", 0, 1, false);
+                return put(subject, subject.spot, frugal);
+            });
+        }
+    }
+
     /** A restore brings back what was removed after its backup. */
     void spareRemovals() {
         removes = false;
@@ -157,7 +171,10 @@ final class Editor {
         }
         City.Spot spot =
                 random.nextInt(3) == 0 ? world.city().destination(subject.number, subject.moves++) : subject.spot;
-        Sensor next = vary(subject, CityLoader.registration(world, subject.number, spot));
+        return put(subject, spot, vary(subject, CityLoader.registration(world, subject.number, spot)));
+    }
+
+    private CompletableFuture<?> put(Subject subject, City.Spot spot, Sensor next) {
         Write.Action action = next.outOfService() ? Write.Action.PUT_OUT_OF_SERVICE : Write.Action.PUT;
         return write(subject, action, spot, () -> cluster.putSensors(List.of(next)))
                 .thenRun(() -> {

@@ -51,6 +51,8 @@ public enum Drill implements Supplier<Map<String, Long>> {
                 editor.edit();
                 letPass(rig, 1);
             }
+            // Random edits may leave no sensor both readable and on a small budget.
+            editor.lowerSomeBudgets();
         }
     },
 
