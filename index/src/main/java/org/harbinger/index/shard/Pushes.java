@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Precision;
@@ -35,8 +36,22 @@ final class Pushes {
     /** A charge that is open for longer has lost its gateway or its leader, and may stay open for days. */
     private static final long LONGEST_PROBE_MILLIS = 15_000;
 
+    /**
+     * Training costs ten times what the rest of a push does, on every replica. One push of each sensor in this time is more than our own
+     * reads have ever given it. See journal/pushed-readings.md.
+     */
+    private static final long TRAINING_MILLIS = 600_000;
+
     /** Keeps the leader's entry small. The rest follow a second later. */
     private static final int MOST_DUE = 2_000;
+
+    /** What a value is good for. Each includes those before it. */
+    enum Use {
+        SETS_VALUE,
+        /** It would have come whatever it was, so it is a fair test of the forecast. */
+        TESTS,
+        TRAINS
+    }
 
     private Pushes() {}
 
@@ -86,10 +101,19 @@ final class Pushes {
         }
         state.stays.correct(slot, nowMillis);
         long dateMillis = dateOf(state, slot, push);
+        long previousMillis = state.uplinks.lastMillis(slot);
         boolean sampled = state.uplinks.note(
                 slot, push.getTakenAtMs(), value == state.contents.forecaster().lastValue(slot));
         Observation seen = new Observation(Source.PUSHED, value, TimeInterval.at(dateMillis), dateMillis, nowMillis);
-        return take(state, slot, seen, sampled) ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
+        Use use = !sampled ? Use.SETS_VALUE : isFirstOfItsSpell(push, previousMillis) ? Use.TRAINS : Use.TESTS;
+        return take(state, slot, seen, use) ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
+    }
+
+    /** Whether a push is its sensor's first in a spell of {@link #TRAINING_MILLIS}. Each sensor's spells start at a time of its own. */
+    private static boolean isFirstOfItsSpell(Push push, long previousMillis) {
+        long phaseMillis = Math.floorMod(HashCommon.mix((long) push.getId().hashCode()), TRAINING_MILLIS);
+        return (push.getTakenAtMs() + phaseMillis) / TRAINING_MILLIS
+                != (previousMillis + phaseMillis) / TRAINING_MILLIS;
     }
 
     /** Its arrival bounds the date of a push whose clock is ahead. Two that arrive together still keep their order. */
@@ -121,12 +145,8 @@ final class Pushes {
         return state.table.outOfServiceTime(slot).earliestMillis() == seen.dateMillis();
     }
 
-    /**
-     * Takes an observation that has no number of its own, and says whether it was the newest.
-     *
-     * @param sampled whether it would have come whatever its value. The forecasts are trained on no other.
-     */
-    static boolean take(ShardState state, int slot, Observation seen, boolean sampled) {
+    /** Takes an observation that has no number of its own, and says whether it was the newest. */
+    static boolean take(ShardState state, int slot, Observation seen, Use use) {
         if (seen.source() == Source.PUSHED && yieldsToReport(state, slot, seen)) {
             return false;
         }
@@ -136,8 +156,8 @@ final class Pushes {
         if (!Observations.isLatest(state, slot, seen) || Observations.yieldsToOutOfService(state, slot, seen)) {
             return false;
         }
-        state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), sampled);
-        if (sampled && state.arms.get(slot) == null) {
+        state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), use != Use.SETS_VALUE);
+        if (use == Use.TRAINS && state.arms.get(slot) == null) {
             state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis());
         } else {
             state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());

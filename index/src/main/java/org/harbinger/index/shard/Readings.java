@@ -55,7 +55,7 @@ public final class Readings {
             miss(table, slot, seen);
         } else if (Pushes.hasPassedCharge(state, slot)) {
             planner.onOutcome(slot, seen.value(), askedMillis);
-            Pushes.take(state, slot, seen, false);
+            Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE);
         } else if (seen.source() == Source.MEASURED_ON_REQUEST || Observations.isLatest(state, slot, seen)) {
             learn(state, slot, seen, charge.getGateway());
             boolean verifies = seen.source() == Source.MEASURED_ON_REQUEST && !table.has(slot, SensorTable.MARKED_OUT);
@@ -125,7 +125,7 @@ public final class Readings {
     static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
         Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
         if (seen != null) {
-            Pushes.take(state, slot, seen, false);
+            Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE);
         }
     }
 
