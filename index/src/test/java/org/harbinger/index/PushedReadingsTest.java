@@ -101,6 +101,29 @@ class PushedReadingsTest {
     }
 
     @Test
+    void requestsThatComeTogetherShareEntriesAndKeepTheirOwnResults() {
+        List<Sensor> sensors =
+                IntStream.range(0, 40).mapToObj(n -> dock("d" + n, 51.5)).toList();
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.settle();
+        long nowMillis = cluster.sim.nowMillis();
+        long bytesBefore = cluster.sim.network().bytesSent();
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d0", 1, nowMillis - 1)), ""));
+        long bytesOfOne = cluster.sim.network().bytesSent() - bytesBefore;
+
+        List<CompletableFuture<BulkResult>> results = IntStream.range(0, 80)
+                .mapToObj(n -> cluster.registry().push(List.of(PushedReading.of("d" + n, 2, nowMillis)), ""))
+                .toList();
+
+        for (int n = 0; n < results.size(); n++) {
+            BulkResult result = cluster.await(results.get(n));
+            assertThat(List.of(result.created(), result.refused().size()))
+                    .containsExactly(n < 40 ? 1 : 0, n < 40 ? 0 : 1);
+        }
+        assertThat(cluster.sim.network().bytesSent() - bytesBefore).isLessThan(20 * bytesOfOne);
+    }
+
+    @Test
     void numbersGoOnRisingAfterARemoval() {
         cluster.await(cluster.registry().put(dock("d", 51.5)));
         IntStream.range(0, 3).forEach(value -> push("d", value));

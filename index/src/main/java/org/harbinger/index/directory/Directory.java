@@ -74,7 +74,7 @@ public final class Directory implements Registry {
         this.mapWriter = new MapWriter(map, new Tickets(host.clock(), rpc, replicas, map));
         this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
-        this.pushes = new PushWriter(partitions, shards, handover, map, clock);
+        this.pushes = new PushWriter(host, partitions, shards, handover, map, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, map);
         new IntentSweeper(host, replicas, map, handover).start();
     }

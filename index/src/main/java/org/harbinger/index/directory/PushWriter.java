@@ -4,8 +4,12 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -23,6 +27,7 @@ import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +38,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class PushWriter {
     private static final String UNSETTLED =
-            "a sensor is moving or being restored, or its shard has no leader or is being split";
+            "a sensor is moving or being restored, or its shard or directory has no leader, or a shard is being split";
 
     /** No kind takes an older reading as evidence. */
     private static final long OLDEST_MILLIS = 1_000L * Kind.LONGEST_MAX_AGE_SECONDS;
+
+    /** For the steps of a wave, which belongs to no one request. Each request tries again for as long as it likes. */
+    private static final long TRY_NANOS = 5_000_000_000L;
+
+    /** A wave goes on without a partition of the directory that takes longer. */
+    private static final long LOOK_UP_NANOS = 100_000_000;
 
     /** What became of a push. With no refusal, it was saved or was known. */
     private record Verdict(boolean newest, @Nullable Refusal refusal) {
@@ -48,14 +59,23 @@ final class PushWriter {
         }
     }
 
-    private record Addressed(Push push, Row row) {}
+    /** One try at a push. It has no verdict if it is to be tried again. */
+    private record Pending(Push push, CompletableFuture<Optional<Verdict>> verdict) {}
+
+    private record Addressed(Push push, Row row, CompletableFuture<Optional<Verdict>> verdict) {}
+
+    private final Host host;
+    private final AtomicInteger openRequests = new AtomicInteger();
+    private final PushWaves<Pending> waves;
 
     private final DirectoryCalls directory;
     private final Handover handover;
     private final MapCache map;
     private final PushQueues queues;
 
-    PushWriter(DirectoryCalls directory, ShardCalls shards, Handover handover, MapCache map, Clock clock) {
+    PushWriter(Host host, DirectoryCalls directory, ShardCalls shards, Handover handover, MapCache map, Clock clock) {
+        this.host = host;
+        this.waves = new PushWaves<>(host, this::sendWave);
         this.directory = directory;
         this.handover = handover;
         this.map = map;
@@ -72,7 +92,9 @@ final class PushWriter {
                 .filter(i -> early.get(i).isEmpty())
                 .mapToObj(i -> pushOf(readings.get(i), gateway, nowMillis))
                 .toList();
-        return patience.untilAll(pushes, UNSETTLED, open -> tryAll(open, patience))
+        openRequests.incrementAndGet();
+        return patience.untilAll(pushes, UNSETTLED, this::tryAll)
+                .whenComplete((_, _) -> openRequests.decrementAndGet())
                 .thenApply(verdicts -> {
                     var late = verdicts.iterator();
                     return resultOf(early.stream()
@@ -100,29 +122,92 @@ final class PushWriter {
         return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
     }
 
-    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes, Patience patience) {
+    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes) {
         Handover.requireNoRecovery(map.topology());
-        return directory
-                .rows(pushes.stream().map(Push::getId).toList(), patience)
-                .thenCompose(rows -> {
-                    Topology topology = map.topology();
-                    List<Addressed> addressed = IntStream.range(0, rows.size())
-                            .mapToObj(i -> new Addressed(pushes.get(i), rows.get(i)))
+        List<Pending> pending = pushes.stream()
+                .map(push -> new Pending(push, new CompletableFuture<>()))
+                .toList();
+        if (!pending.isEmpty()) {
+            waves.add(pending, openRequests.get() == 1);
+        }
+        return Futures.each(pending, Pending::verdict);
+    }
+
+    /** A wave holds several requests' pushes, so none of them waits for a partition or a shard that only another's need. */
+    private CompletableFuture<Integer> sendWave(List<Pending> wave) {
+        int partitions = map.topology().directoryGroups().size();
+        Map<Long, List<Pending>> byPartition = wave.stream()
+                .collect(Collectors.groupingBy(
+                        one -> DirectoryCalls.partitionOf(one.push.getId(), partitions),
+                        TreeMap::new,
+                        Collectors.toList()));
+        List<CompletableFuture<List<Addressed>>> lookUps =
+                byPartition.values().stream().map(this::lookUp).toList();
+        return CompletableFuture.anyOf(
+                        CompletableFuture.allOf(lookUps.toArray(CompletableFuture[]::new)),
+                        Futures.after(host.loops().getFirst(), LOOK_UP_NANOS))
+                .thenApplyAsync(
+                        _ -> {
+                            List<Addressed> found = new ArrayList<>(wave.size());
+                            for (CompletableFuture<List<Addressed>> lookUp : lookUps) {
+                                if (lookUp.isDone()) {
+                                    found.addAll(lookUp.join());
+                                } else {
+                                    var _ = lookUp.thenAccept(this::dispatch);
+                                }
+                            }
+                            return dispatch(found);
+                        },
+                        host.background());
+    }
+
+    /** Gives nothing if it fails, and fails those pushes. */
+    private CompletableFuture<List<Addressed>> lookUp(List<Pending> pushes) {
+        List<String> ids = pushes.stream().map(one -> one.push.getId()).toList();
+        return Futures.attempt(() -> directory.rows(ids, new Patience(host, TRY_NANOS)))
+                .handle((rows, failure) -> {
+                    if (failure != null) {
+                        pushes.forEach(one -> one.verdict.complete(Optional.empty()));
+                        return List.of();
+                    }
+                    return IntStream.range(0, rows.size())
+                            .mapToObj(i -> new Addressed(pushes.get(i).push, rows.get(i), pushes.get(i).verdict))
                             .toList();
-                    return Futures.scatter(
-                            addressed,
-                            one -> one.row.hasHome() && !one.row.hasIntent()
-                                    ? ShardCalls.ownerOf(one.row.getHome(), topology)
-                                    : 0,
-                            PushQueues.ENTRY_PUSHES,
-                            (group, batch) ->
-                                    group == 0 ? homeless(batch, topology, patience) : send(group, batch, topology));
                 });
     }
 
+    /** Gives the number of shards that they go to. */
+    private int dispatch(List<Addressed> pushes) {
+        Topology topology = map.topology();
+        Map<Long, List<Addressed>> byShard = pushes.stream()
+                .collect(Collectors.groupingBy(
+                        one -> one.row.hasHome() && !one.row.hasIntent()
+                                ? ShardCalls.ownerOf(one.row.getHome(), topology)
+                                : 0,
+                        TreeMap::new,
+                        Collectors.toList()));
+        byShard.forEach((group, all) -> {
+            for (int from = 0; from < all.size(); from += PushQueues.ENTRY_PUSHES) {
+                List<Addressed> batch = all.subList(from, Math.min(all.size(), from + PushQueues.ENTRY_PUSHES));
+                var _ = Futures.attempt(() -> group == 0 ? homeless(batch, topology) : send(group, batch, topology))
+                        .whenComplete((verdicts, failure) -> settle(batch, verdicts, failure));
+            }
+        });
+        return byShard.size();
+    }
+
+    private static void settle(List<Addressed> batch, List<Optional<Verdict>> verdicts, @Nullable Throwable failure) {
+        for (int i = 0; i < batch.size(); i++) {
+            if (failure == null) {
+                batch.get(i).verdict.complete(verdicts.get(i));
+            } else {
+                batch.get(i).verdict.completeExceptionally(failure);
+            }
+        }
+    }
+
     /** Sensors that are not registered, or are in the middle of a change. That is finished for the next try. */
-    private CompletableFuture<List<Optional<Verdict>>> homeless(
-            List<Addressed> batch, Topology topology, Patience patience) {
+    private CompletableFuture<List<Optional<Verdict>>> homeless(List<Addressed> batch, Topology topology) {
         List<Optional<Verdict>> verdicts = batch.stream()
                 .map(one -> one.row.hasHome()
                                 || one.row.hasIntent()
@@ -135,7 +220,9 @@ final class PushWriter {
                 .filter(Row::hasIntent)
                 .distinct()
                 .toList();
-        return (changing.isEmpty() ? Futures.done() : handover.finish(changing, patience)).thenApply(_ -> verdicts);
+        return changing.isEmpty()
+                ? CompletableFuture.completedFuture(verdicts)
+                : handover.finish(changing, new Patience(host, TRY_NANOS)).handle((_, _) -> verdicts);
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
