@@ -66,3 +66,21 @@ The imports overlap, so these runs cannot rule out a loss of a few percent. A pl
 ## Checked
 
 `TicketsTest` holds twelve sorts of write across a change of leader and a power cut, and `WriteOrderTest` holds the Java client's in a proxy. The burn's proxy delivers held writes up to five minutes late; six seeds have passed with it.
+
+## An independent check
+
+**On real processes.** Three servers were each killed, and then each paused for 6 s. Meanwhile ticketed writes to a sensor and a gateway were repeated on random servers after timeouts as short as 20 ms, and older ones were sent late.
+All 482 later writes got a 200, all 482 late ones got a 409, and nothing was undone. Nine other clients made 5,500 plain writes, each to a sensor that had been written only once, minutes before.
+
+**Plain writes were refused for nothing.** When the map's leader was paused, four of those nine clients got a 503 that said a later write had been saved. A server kept only the last range that it had seen.
+A request first waits for a read of the map, and by then the new leader could have reserved its range. That range began after the request arrived, so the request could follow no ticket at all, however old.
+A server now keeps its last eight ranges, and takes the best bound of any. A killed leader did not show this, probably because its successor is elected within the 40 ms.
+
+**A refused resume spent every budget.** Every `map.serve` was read for a lost ticket. `replaceKind` and both removals pass their request's `Patience` on, and are right. Resuming a gateway that a restore had paused was not.
+It first made all budgets count as spent, in a request of its own with no ticket. So a held resume got its 409, or a conditional one its 412, after it had stopped all reads for minutes. That step also stamped "the restore", and so could refuse a real step of one.
+The write is now judged first, and the step stamps nothing.
+
+**The three tests that allow a 503.** `AbandonedWriteTest` was put back as it was, and still failed with the fix above. Its writes are 50 ms apart, and the first server is cut off between them. If that was the issuer, only wall clocks could tell which came first.
+`ArrivalOrderTest` allows it for a write that a later one has overtaken, and `KindModelVersionsTest` for two at once on a slow network. So the refusals stay. 0.2.0 already told programs to repeat a write after a 503, and one repeat succeeds.
+
+**The checks can fail.** With `TicketIgnored` planted, the burn's held writes are reported under "write order". The outside check has P92, with two planted lies.

@@ -278,6 +278,52 @@ class TicketsTest {
         cluster.await(send(ticket(), 1, node -> node.registry().put(MOVED)));
     }
 
+    /** Resuming a gateway that a restore paused spends every budget, which a refused request must not do. */
+    @Test
+    void shouldSpendNoBudgetForAResumeThatIsRefused() {
+        Gateway running = new Gateway("spare", "spare:1", 10, false);
+        Write resume = node -> node.admin().putGateways(List.of(running));
+        Write pause = node -> node.admin().putGateways(List.of(new Gateway("spare", "spare:1", 10, true)));
+        cluster.await(cluster.admin().markRestore(true, "b"));
+        cluster.await(pause.apply(cluster.node()));
+        cluster.await(cluster.admin().markRestore(false, "b"));
+        String held = ticket();
+        cluster.await(send(ticket(), 1, pause));
+        long floor = seqFloor();
+
+        assertThat(cluster.refusal(send(held, 1, resume)).code()).isEqualTo(Code.CONFLICT);
+        Precondition other = new Precondition("gateway spare", List.of("other"), List.of());
+        assertThat(cluster.refusal(send(new Terms(ticket(), 1, other), resume)).code())
+                .isEqualTo(Code.PRECONDITION_FAILED);
+        assertThat(seqFloor()).isEqualTo(floor);
+
+        String restoreStep = ticket();
+        cluster.await(send(ticket(), 1, resume));
+        assertThat(seqFloor()).isGreaterThan(floor);
+        cluster.await(send(restoreStep, 1, node -> node.admin().markRestore(false, "b")));
+    }
+
+    /** A front reads the map before it asks for a ticket, and by then the new leader may have reserved its range. */
+    @Test
+    void shouldTakeAPlainWriteThatWaitedThroughAChangeOfLeaderIfItsSensorWasWrittenLongBefore() {
+        cluster.await(cluster.registry().put(DOCK));
+        cluster.settle();
+        String leader = mapLeader();
+        IndexNode node = cluster.node(leader.equals("s0") ? "s1" : "s0");
+        cluster.machine(leader).pause();
+        RequestArrival waiting = new RequestArrival(node.clock(), 0, null, Terms.NONE);
+        cluster.await(node.registry().tickets(1));
+        cluster.runSeconds(1);
+
+        cluster.await(waiting.during(() -> node.registry().put(MOVED)));
+
+        assertThat(cluster.await(node.registry().get("dock")).sensor()).isEqualTo(MOVED);
+    }
+
+    private long seqFloor() {
+        return cluster.await(cluster.admin().currentTopology()).cluster().getSeqFloor();
+    }
+
     private String ticket() {
         return cluster.await(cluster.registry().tickets(1)).getFirst();
     }

@@ -75,12 +75,21 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
 
     CompletableFuture<Void> distrustAll(long highestSeq) {
         Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return map.serve(patience -> edit(patience, cluster -> {
+        return map.serve(patience -> distrustAll(highestSeq, List.of(THING), patience));
+    }
+
+    /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
+    CompletableFuture<Void> distrustAgain(Patience patience) {
+        return distrustAll(0, List.of(), patience);
+    }
+
+    private CompletableFuture<Void> distrustAll(long highestSeq, List<String> things, Patience patience) {
+        return edit(patience, things, cluster -> {
                     long nowMillis = directory.civilMillis();
                     cluster.getRepairsBuilder().setRestoredAtMs(nowMillis);
                     return cluster.setSeqFloor(
                             Recoveries.seqFloorAbove(Math.max(cluster.getSeqFloor(), highestSeq), nowMillis));
-                }))
+                })
                 .thenCompose(raised -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised))
                         .thenCompose(_ -> announcer.announce(raised)));
     }

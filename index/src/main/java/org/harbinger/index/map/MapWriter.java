@@ -64,16 +64,29 @@ public record MapWriter(MapCache map, Tickets tickets) {
     public CompletableFuture<Topology> edit(Patience patience, Function<Topology, Edit> change) {
         RequestArrival arrival = patience.arrival();
         return patience.retry(() -> tickets.admit(patience).thenCompose(admission -> {
-            Topology seen = admission.topology();
-            Edit edit = change.apply(seen);
-            if (!edit.setsTokenOf(seen)) {
-                arrival.requireToken(seen.operatorTokenHash());
-            }
-            edit.things.forEach(thing -> requireItsTurn(thing, admission, arrival));
+            Edit edit = allowed(change, admission, arrival);
             patience.requireStillWanted();
             arrival.noteSent();
-            return map.write(seen, entries(edit, admission));
+            return map.write(admission.topology(), entries(edit, admission));
         }));
+    }
+
+    /** Fails as {@link #edit} would now, and writes nothing. Call it before a step that a refused write must not take. */
+    public CompletableFuture<Topology> check(Patience patience, Function<Topology, Edit> change) {
+        return patience.retry(() -> tickets.admit(patience).thenApply(admission -> {
+            var _ = allowed(change, admission, patience.arrival());
+            return admission.topology();
+        }));
+    }
+
+    private static Edit allowed(Function<Topology, Edit> change, Tickets.Admission admission, RequestArrival arrival) {
+        Topology seen = admission.topology();
+        Edit edit = change.apply(seen);
+        if (!edit.setsTokenOf(seen)) {
+            arrival.requireToken(seen.operatorTokenHash());
+        }
+        edit.things.forEach(thing -> requireItsTurn(thing, admission, arrival));
+        return edit;
     }
 
     /** Whether an earlier try with the request's own ticket made the last write to {@code thing}. */

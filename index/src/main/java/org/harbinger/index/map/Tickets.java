@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
@@ -32,6 +33,9 @@ public final class Tickets {
     /** Two monotonic clocks may differ in speed by this much. */
     static final int DRIFT_ONE_IN = 500;
 
+    /** More than are reserved while one request waits, unless the map's leader keeps changing. */
+    private static final int RANGES_KEPT = 8;
+
     /** A write's order, and a map that was current after its rows were read, in which its ticket is good. */
     public record Admission(WriteOrder order, Topology topology) {
         /** What counts of a stored stamp. A ticket that this map never reserved is of a history that a recovery gave up. */
@@ -46,17 +50,23 @@ public final class Tickets {
     private final Clock clock;
     private final MapCache map;
     private final TicketCalls calls;
-    private volatile Sample cached;
+    /** The latest ranges in this server's map, oldest first. A request may have arrived before the last was reserved. */
+    private volatile List<Sample> cached;
 
     public Tickets(Clock clock, Rpc rpc, Replicas replicas, MapCache map) {
         this.clock = clock;
         this.map = map;
         this.calls = new TicketCalls(rpc, replicas, map, new TicketIssuer(clock, map));
-        this.cached = new Sample(map.topology().tickets(), clock.monotonicNanos());
+        this.cached = List.of(new Sample(map.topology().tickets(), clock.monotonicNanos()));
         map.listen(_ -> {
             TicketRange range = map.topology().tickets();
-            if (!range.equals(cached.range)) {
-                cached = new Sample(range, clock.monotonicNanos());
+            if (!range.equals(cached.getLast().range)) {
+                // Ranges only rise, unless this server has given up its map for another.
+                Stream<Sample> kept = cached.stream()
+                        .skip(Math.max(0, cached.size() + 1 - RANGES_KEPT))
+                        .filter(old -> old.range.getTo() < range.getTo());
+                cached = Stream.concat(kept, Stream.of(new Sample(range, clock.monotonicNanos())))
+                        .toList();
             }
         });
     }
@@ -120,7 +130,12 @@ public final class Tickets {
                         || (old != null && old.epoch() == map.topology().epoch()))) {
             return last;
         }
-        long former = old == null ? mayFollow(arrival, cached) : old.mayFollow();
+        long former = old == null
+                ? cached.stream()
+                        .mapToLong(sample -> mayFollow(arrival, sample))
+                        .max()
+                        .orElseThrow()
+                : old.mayFollow();
         return patience.retry(() -> calls.issue(1)).thenApply(issued -> {
             long ticket = issued.getFirst();
             Sample fresh = new Sample(issued.getRange(), clock.monotonicNanos());
