@@ -36,3 +36,19 @@ Four of five such ids took that sample as their reading, and were predicted matc
 **Fix.** That step now keeps the date. A new field in its log entry says so, and older entries are applied as before. `ForgottenMoveTest` has both paths, which failed before. A `Stay` for each such sensor would also have worked, at the cost in memory given above.
 
 **Left.** An id that is registered in the new cluster *before* the restore takes its device's stored sample, even if the backup shows that it has moved. It does the same in a new cluster that is never restored. To avoid that, restore first and import afterwards.
+
+### Ids that were registered before the restore
+
+That was closed next. A restore passed over a registered sensor, and so threw away what the backup knew of its move. It now sends such a sensor through the directory again, unchanged, with the time until which it was elsewhere.
+The shard notes that in the sensor's `Stay`, and forgets a reading from before it.
+
+| The backup shows | No sample counts from before |
+|---|---|
+| The same place and kind, and a move | That move |
+| Another place or kind, and this cluster has seen no move of the sensor | The restore, since nothing else bounds the move |
+| Nothing that this cluster does not know | Nothing is written, so a second restore changes no version |
+
+Giving every unread sensor the date of the restore would have been less code. But it misses a sensor that has taken the old sample already, which half of the four new cases in `ForgottenMoveTest` do. All four failed before.
+On a real server, two docks that matched on a push from their former place now stay unchecked.
+
+**Left.** An id that is registered before the restore, and is not in the backup, is a new sensor, as in any new cluster.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gauge sampled at one place must be no reading at another. It answers with its one sample throughout. */
 class ForgottenMoveTest implements Radio {
@@ -160,13 +161,75 @@ class ForgottenMoveTest implements Radio {
         assertThat(read(unknown).reading()).isNull();
     }
 
+    /** The backup shows the move, or shows the sensor at the place that it has left. Its sample may be stored already. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void shouldTakeNoSampleFromElsewhereForAnIdThatWasRegisteredBeforeTheRestore(boolean backupHasMove, boolean read) {
+        if (backupHasMove) {
+            cluster.await(cluster.registry().put(MOVED));
+        }
+        startANewCluster();
+        asked.await(asked.registry().put(MOVED));
+        if (read) {
+            assertThat(read(MOVED).reading()).isNotNull();
+        }
+
+        restore(backup());
+
+        assertThat(asked.await(asked.registry().get(MOVED.id())).reading()).isNull();
+        assertThat(afterAnAnswer(MOVED).reading()).isNull();
+        sampledMillis = asked.sim.nowMillis();
+        assertThat(afterAnAnswer(MOVED).reading()).isNotNull();
+    }
+
+    /** The planner may read a sensor that was asked about before it is asked about again. */
+    private Registered afterAnAnswer(Sensor sensor) {
+        int earlier = answers;
+        asked.runSeconds(600);
+        asked.demand(sensor);
+        asked.runSeconds(2);
+        assertThat(answers).isGreaterThan(earlier);
+        return asked.await(asked.registry().get(sensor.id()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldKeepASampleFromThePresentPlaceOfAnIdThatWasRegisteredBeforeTheRestore(boolean moved) {
+        Sensor sensor = moved ? MOVED : BEFORE;
+        cluster.await(cluster.registry().put(sensor));
+        cluster.runSeconds(60);
+        sampledMillis = cluster.sim.nowMillis();
+        startANewCluster();
+        asked.await(asked.registry().put(sensor));
+        assertThat(read(sensor).reading()).isNotNull();
+
+        restore(backup());
+        Registered restored = asked.await(asked.registry().get(sensor.id()));
+        restore(backup());
+
+        assertThat(restored.reading()).isNotNull();
+        assertThat(asked.await(asked.registry().get(sensor.id())).version()).isEqualTo(restored.version());
+    }
+
+    private List<BackedUp> backup() {
+        return cluster.listAll().stream().map(BackedUp::of).toList();
+    }
+
     private void restoreIntoANewCluster() {
-        restoreIntoANewCluster(cluster.listAll().stream().map(BackedUp::of).toList());
+        restoreIntoANewCluster(backup());
     }
 
     private void restoreIntoANewCluster(List<BackedUp> saved) {
+        startANewCluster();
+        restore(saved);
+    }
+
+    private void startANewCluster() {
         asked = withGauge(new TestCluster(6, 1));
         asked.sim.runFor(Duration.ofNanos(cluster.sim.nowNanos() - asked.sim.nowNanos()));
+    }
+
+    private void restore(List<BackedUp> saved) {
         asked.await(asked.admin().markRestore(true));
         asked.await(asked.admin().beginRestore(1_000));
         asked.await(asked.admin().restoreSensors(saved));

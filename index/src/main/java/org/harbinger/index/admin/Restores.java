@@ -148,6 +148,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                         .setSeqFloor(raised.cluster().getSeqFloor())
                         .setKeepsReadings(true)
                         .setKeepsMoveDates(true)
+                        .setRestoredAtMs(raised.cluster().getRepairs().getRestoredAtMs())
                         .setMapVersion(raised.version())
                         .setCautious(true));
         Patience patience = patience();

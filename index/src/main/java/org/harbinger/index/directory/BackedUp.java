@@ -14,6 +14,7 @@ import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.Point;
 import org.harbinger.index.shard.wire.Stay;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +79,26 @@ public record BackedUp(
                 && now.capacity() == sensor.capacity();
     }
 
+    /**
+     * Until when this shows that the sensor was not as it is registered {@code now}, or 0 if that is no news. If it was put
+     * elsewhere with no move that this cluster saw, only the restore bounds when that was.
+     */
+    long elsewhereUntilMillis(Registry.Registered now, long restoredMillis) {
+        Carried.Builder saved = Carried.newBuilder().setStay(stay).setPlace(placeOf(sensor));
+        if (reading != null) {
+            saved.getReadingBuilder().setTakenAtMs(reading.takenAtMillis());
+        }
+        boolean same =
+                now.sensor().kind().equals(sensor.kind()) && Stays.isSamePlace(saved.build(), placeOf(now.sensor()));
+        long knownMillis = now.stay().getSinceMs();
+        long untilMillis = same || knownMillis != 0 ? Math.min(stay.getSinceMs(), restoredMillis) : restoredMillis;
+        return untilMillis > knownMillis ? untilMillis : 0;
+    }
+
+    private static Point placeOf(Sensor sensor) {
+        return Point.newBuilder().setLat(sensor.lat()).setLon(sensor.lon()).build();
+    }
+
     /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */
     ByteString modelAlone(Kind kind) {
         return misses > 0 || answeredOutOfService || modelOutdated
@@ -91,7 +112,7 @@ public record BackedUp(
      *
      * @param tombstone the id's, if it has one
      */
-    Intent intent(Carried tombstone, long seqFloor) {
+    Intent intent(Carried tombstone, long seqFloor, long restoredMillis) {
         Carried left = LostLedgers.asOf(tombstone, seqFloor);
         // An open charge is closed under the last number, which the reading must then not take. An arm's reports follow
         // it.
@@ -105,7 +126,11 @@ public record BackedUp(
                 .setModel(model)
                 .setModelOutdated(modelOutdated)
                 .setModelVersion(model.isEmpty() ? 0 : 1);
-        carried.getPlaceBuilder().setLat(sensor.lat()).setLon(sensor.lon());
+        carried.setPlace(placeOf(sensor));
+        if (answeredOutOfService) {
+            // With no bound, the next pushed value could not be shown to be later.
+            carried.getOutOfServiceAtBuilder().setLatestMs(restoredMillis);
+        }
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), Stays.sinceMillis(left))));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {

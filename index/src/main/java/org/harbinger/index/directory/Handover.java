@@ -252,6 +252,10 @@ final class Handover {
                     if (left.getPushed().getNumbers() > 0) {
                         tombstone.getPushedBuilder().setNumbers(left.getPushed().getNumbers());
                     }
+                    // A repeat of a push whose clock is ahead would seem to be from after the removal.
+                    if (left.getPushed().getLastMs() > clock.wallMillis()) {
+                        tombstone.getPushedBuilder().setLastMs(left.getPushed().getLastMs());
+                    }
                     if (left.hasReporting()) {
                         tombstone.setReporting(left.getReporting().toBuilder().clearArm());
                     }

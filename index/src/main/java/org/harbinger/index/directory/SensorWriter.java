@@ -370,9 +370,20 @@ final class SensorWriter {
                         found, Registrations.intentFor(sensor), HeapRoom.of(old == null ? null : old.sensor(), sensor));
     }
 
-    private static Plan plan(BackedUp saved, Found found, long seqFloor) {
-        return found.sensor() != null
-                ? Plan.of(found, null, HeapRoom.NONE)
-                : Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor), HeapRoom.LASTING);
+    /** A sensor that is registered keeps its fields, and learns only of a move that the backup shows. */
+    private Plan plan(BackedUp saved, Found found, long seqFloor) {
+        Registered present = found.sensor();
+        long restoredMillis = map.topology().cluster().getRepairs().getRestoredAtMs();
+        if (present == null) {
+            return Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor, restoredMillis), HeapRoom.LASTING);
+        }
+        long untilMillis = saved.elsewhereUntilMillis(present, restoredMillis);
+        if (untilMillis == 0) {
+            return Plan.of(found, null, HeapRoom.NONE);
+        }
+        Intent.Builder intent = Registrations.intentFor(present.sensor()).toBuilder();
+        intent.getSensorBuilder().setElsewhereUntilMs(untilMillis);
+        return new Plan(
+                Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent.build(), HeapRoom.LASTING);
     }
 }

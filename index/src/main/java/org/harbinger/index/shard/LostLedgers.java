@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.api.Liabilities;
 import org.harbinger.core.ledger.Ledger;
@@ -80,8 +82,23 @@ public final class LostLedgers {
         if (!command.getCautious()) {
             Accounts.distrust(state, floor, command.getKeepsReadings());
         } else if (floor > state.time.getSeqFloor() && state.writableToCell == state.contents.toCell()) {
+            Map<Integer, TimeInterval> outOfService = outOfServiceBounds(state.table, command.getRestoredAtMs());
             distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
+            outOfService.forEach(state.table::setOutOfServiceTime);
         }
+    }
+
+    /** For each slot that is out of service, what is still known of when it said so after a restore at that time. */
+    private static Map<Integer, TimeInterval> outOfServiceBounds(SensorTable table, long restoredMillis) {
+        Map<Integer, TimeInterval> bounds = new TreeMap<>();
+        for (int slot = 0; restoredMillis != 0 && slot < table.slots(); slot++) {
+            if (table.isLive(slot) && table.has(slot, SensorTable.ANSWERED_OUT)) {
+                TimeInterval said = table.outOfServiceTime(slot);
+                long latestMillis = said.isUnknown() ? restoredMillis : Math.max(restoredMillis, said.latestMillis());
+                bounds.put(slot, TimeInterval.noLaterThan(latestMillis));
+            }
+        }
+        return bounds;
     }
 
     static void distrustAll(ShardState state, long seqFloor, boolean keepsReadings, boolean keepsMoveDates) {

@@ -170,7 +170,20 @@ final class Registrar {
         }
         keepOutOfServiceTime(table.slotOf(row.getId()), outOfService, command.getAtMs());
         spendIfShared(row);
+        forgetUntil(table.slotOf(row.getId()), row.getElsewhereUntilMs());
         return OK;
+    }
+
+    /** Notes a move that this cluster did not see, and forgets a sample that it has taken from before it. */
+    private void forgetUntil(int slot, long movedMillis) {
+        if (movedMillis <= state.stays.get(slot).getSinceMs()) {
+            return;
+        }
+        state.stays.set(
+                slot, state.stays.get(slot).toBuilder().setSinceMs(movedMillis).build());
+        if (Math.max(table.takenAtMillis(slot), state.contents.forecaster().lastReadMillis(slot)) <= movedMillis) {
+            state.forgetReadings(slot);
+        }
     }
 
     /** A mark or a lower capacity forgets when the sensor said that it is out of service. Only older entries leave it so. */
@@ -241,8 +254,7 @@ final class Registrar {
         Point place = point(table.lat(slot), table.lon(slot));
         boolean same = carried.hasPlace()
                 && carried.getKind().equals(state.kindSpec.getName())
-                && Stays.isNear(carried.getPlace(), place)
-                && !Stays.strays(carried, place);
+                && Stays.isSamePlace(carried, place);
         if (command.getNotesStays() && carried.hasPlace()) {
             state.stays.placed(slot, carried, place, same, command.getAtMs());
         }

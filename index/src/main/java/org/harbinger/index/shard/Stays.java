@@ -50,6 +50,11 @@ public final class Stays {
         return stay.equals(NEVER_MOVED) ? left : left.setStay(stay);
     }
 
+    /** Whether what a sensor has said still holds at {@code place}. */
+    public static boolean isSamePlace(Carried carried, Point place) {
+        return isNear(carried.getPlace(), place) && !strays(carried, place);
+    }
+
     static boolean isNear(Point one, Point other) {
         return new Shape(new Area.Circle(one.getLat(), one.getLon(), SAME_PLACE_METERS))
                 .contains(other.getLat(), other.getLon());
