@@ -28,6 +28,7 @@ class PlantedBugTest {
                 arguments(Bugs.PushNumbersForgotten.class, Drill.UPLINKS, "monotonic"),
                 arguments(Bugs.PushAcknowledgedAndDropped.class, Drill.UPLINKS, "durability"),
                 arguments(Bugs.AttributesDropped.class, Drill.EDITS, "durability"),
+                arguments(TicketIgnored.class, Drill.EDITS, "write order"),
                 arguments(Bugs.OwnBudgetIgnored.class, Drill.EDITS, "budget"),
                 arguments(Bugs.MaxAgeIgnored.class, Drill.EDITS, "labels"),
                 arguments(Bugs.AgeHalved.class, Drill.CALM, "labels"),
