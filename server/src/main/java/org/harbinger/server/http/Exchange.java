@@ -89,6 +89,9 @@ abstract class Exchange {
     /** Gives up on the client. */
     abstract void cut();
 
+    /** The request is being refused, because its caller's line is overloaded. */
+    void turnedAway(Route asked, String caller) {}
+
     /** Gives the refusal of a request that is not let in. */
     final @Nullable Reply open(HttpMethod method, String target, HttpHeaders headers, long declaredBytes) {
         lane.queue().catchUp();
@@ -105,6 +108,7 @@ abstract class Exchange {
             String caller = front.guard().check(route.access(), headers);
             chargeTo(caller, route.access());
             if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
+                turnedAway(route, caller);
                 return Reply.failure(Refusal.overloaded());
             }
             if (!headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {

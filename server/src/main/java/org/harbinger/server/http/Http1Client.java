@@ -44,6 +44,8 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
     private boolean moving;
     private @Nullable Current current;
     private @Nullable Transfer transfer;
+    private long requests;
+    private RepeatedRefusals.@Nullable Overload lastOverload;
 
     Http1Client(HttpFront front, Turn turn, Footprint footprint) {
         this.footprint = footprint;
@@ -80,6 +82,42 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         context.fireChannelReadComplete();
     }
 
+    /** Whether every request that has been decoded has had its whole reply, and another is welcome. */
+    boolean isBetweenRequests() {
+        return current == null && early.isEmpty() && !moving && !front.isDraining();
+    }
+
+    /** How many requests have been begun. */
+    long requests() {
+        return requests;
+    }
+
+    /** Null unless the last request that was begun was refused for an overload. */
+    RepeatedRefusals.@Nullable Overload lastOverload() {
+        return lastOverload;
+    }
+
+    /** Whether a request like that one is refused now too. If so it is counted, and the caller sends the refusal. */
+    boolean refusesAgain(RepeatedRefusals.Overload overload) {
+        lane.queue().catchUp();
+        if (!((Route.OnLoop) overload.route().handler()).turnsAway(overload.caller(), lane.loop())) {
+            return false;
+        }
+        forgetLastReply();
+        footprint.caughtUp();
+        turn.progressed(System.nanoTime());
+        front.observer().served(overload.route(), HttpResponseStatus.TOO_MANY_REQUESTS.code(), 0);
+        return true;
+    }
+
+    /** A new request shows that the client has read it. */
+    private void forgetLastReply() {
+        if (transfer != null) {
+            transfer.readerCaughtUp();
+            transfer = null;
+        }
+    }
+
     private boolean wantsInput() {
         return !moving && (current == null || !current.fullyRead);
     }
@@ -98,10 +136,9 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         }
         try {
             if (part instanceof HttpRequest head) {
-                if (transfer != null) {
-                    transfer.readerCaughtUp();
-                    transfer = null;
-                }
+                forgetLastReply();
+                requests++;
+                lastOverload = null;
                 current = new Current(context, head, receipt);
                 current.begin(head);
             }
@@ -238,6 +275,11 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
                 endIfDone();
             });
             transfer.start(status, headers, http11);
+        }
+
+        @Override
+        void turnedAway(Route asked, String caller) {
+            lastOverload = new RepeatedRefusals.Overload(asked, caller);
         }
 
         @Override

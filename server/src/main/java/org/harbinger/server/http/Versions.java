@@ -25,10 +25,9 @@ final class Versions extends ByteToMessageDecoder {
         Turn turn = context.channel().attr(Door.TURN).get();
         Footprint footprint = context.pipeline().get(Footprint.class);
         if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, compared)) {
+            Http1Client client = new Http1Client(front, turn, footprint);
             context.pipeline()
-                    .addLast(
-                            new HttpServerCodec(Heads.decoderLimits(footprint)),
-                            new Http1Client(front, turn, footprint))
+                    .addLast(new RepeatedRefusals(client), new HttpServerCodec(Heads.decoderLimits(footprint)), client)
                     .remove(this);
         } else if (compared == PREFACE.readableBytes() && !moving) {
             moving = true;
