@@ -633,7 +633,7 @@ paths:
   /readyz:
     get:
       tags: [Cluster]
-      summary: Whether the server has joined its cluster, and is not cut off from most others
+      summary: Whether the server has joined its cluster, is not cut off from most others, and is not stopping
       security: []
       parameters:
         - {name: caught_up, in: query, schema: {type: boolean}, description: "Also require that every replica here is up to date, so that the next server may be restarted"}

@@ -26,6 +26,7 @@ import org.harbinger.server.routes.ReadingsRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
+import org.harbinger.server.routes.StopNotice;
 import org.harbinger.server.routes.UpgradeRoute;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class ApiServer implements AutoCloseable {
     private static final long MAP_PAUSE_NANOS = 100_000_000;
 
     private final List<Route> routes = new ArrayList<>();
+    private final StopNotice stopNotice = new StopNotice(System::nanoTime);
     private final HttpFront front;
     private final IndexNode node;
     private final OperatorRequests operators;
@@ -69,7 +71,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node, standIn).routes());
-        routes.addAll(new ClusterRoutes(node).routes());
+        routes.addAll(new ClusterRoutes(node, stopNotice).routes());
         routes.add(new OverviewRoute(node).route());
         routes.add(QualityRoute.of(node));
         routes.add(UpgradeRoute.of(node));
@@ -120,8 +122,11 @@ public final class ApiServer implements AutoCloseable {
         }
     }
 
-    /** Sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
+    /** Warns load balancers, sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
     public void drain() {
+        new CompletableFuture<>()
+                .completeOnTimeout(null, stopNotice.give().toNanos(), TimeUnit.NANOSECONDS)
+                .join();
         front.beginDraining();
         node.leave().join();
         front.finishDraining(DRAIN_PATIENCE);

@@ -32,8 +32,10 @@ public final class ClusterRoutes {
 
     private final IndexNode node;
     private final Admin admin;
+    private final StopNotice stopNotice;
 
-    public ClusterRoutes(IndexNode node) {
+    public ClusterRoutes(IndexNode node, StopNotice stopNotice) {
+        this.stopNotice = stopNotice;
         this.node = node;
         this.admin = node.admin();
     }
@@ -84,6 +86,9 @@ public final class ClusterRoutes {
         }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
+        }
+        if (!stopNotice.passesCheck()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is stopping");
         }
         return ok();
     }
