@@ -39,8 +39,16 @@ public final class FairQueue {
 
     /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
     private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
-    /** After that, its line must shrink fast enough to be gone in this long. */
-    private static final long BURST_DECLINE_NANOS = 4_000_000_000L;
+    /** After that, its line must shrink fast enough to be gone in this long. In a surge there is little time to spare for it. */
+    private static final long BURST_DECLINE_NANOS = 12_000_000_000L;
+    /** A line that is working through costly steps is given this long after them to start shrinking. */
+    private static final long COSTLY_GRACE_NANOS = 250_000_000;
+    /** Steps are costly when they take this many times what is usual in their line. */
+    private static final double COSTLY_TIMES = 1.1;
+    /** About how many steps the usual cost is a mean of, and how many the recent cost. */
+    private static final int USUAL_STEPS = 4096;
+
+    private static final int RECENT_STEPS = 256;
     /** Our clients give up after five seconds. */
     private static final long BURST_PATIENCE_NANOS = 3_500_000_000L;
 
@@ -196,7 +204,7 @@ public final class FairQueue {
             long startedNanos = nowNanos;
             nowNanos = clock.monotonicNanos();
             long costNanos = Math.max(LEAST_STEP_NANOS, nowNanos - startedNanos);
-            line.usedNanos += costNanos;
+            line.stepTook(costNanos);
             leftNanos -= costNanos;
         }
         turnEndedNanos = waiting.isEmpty() ? 0 : nowNanos;
@@ -226,8 +234,15 @@ public final class FairQueue {
         private int jobs;
 
         private long stoodFromNanos;
+        /** From when a standing line has to shrink. */
+        private long shrinkFromNanos;
         /** The most steps since the line began to stand; 0 if it is not standing. */
         private int longest;
+        /** The mean cost of a step while the line is not standing. */
+        private double usualStepNanos;
+
+        private int usualSteps;
+        private double recentStepNanos;
 
         private long overloadedUntilNanos = clock.monotonicNanos();
         private long pacedFromNanos = overloadedUntilNanos;
@@ -293,16 +308,39 @@ public final class FairQueue {
             inStep = false;
         }
 
+        void stepTook(long costNanos) {
+            usedNanos += costNanos;
+            recentStepNanos += (costNanos - recentStepNanos) / RECENT_STEPS;
+            if (longest == 0) {
+                usualSteps = Math.min(usualSteps + 1, USUAL_STEPS);
+                usualStepNanos += (costNanos - usualStepNanos) / usualSteps;
+            }
+        }
+
+        /**
+         * Whether the line is working through a burst of costly steps, and should get to its end in time. More cheap steps
+         * then join than costly ones leave, so the line gets longer while the work in it gets less.
+         */
+        private boolean isServingCostlyBurst() {
+            return steps.getFirst().sinceNanos - stoodFromNanos < BURST_GROWTH_NANOS
+                    && recentStepNanos > COSTLY_TIMES * usualStepNanos
+                    && steps.size() * recentStepNanos < BURST_PATIENCE_NANOS;
+        }
+
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
             long waitNanos = waitNanos(nowNanos);
             if (waitNanos <= SHORT_WAIT_NANOS) {
                 longest = 0;
             } else {
-                stoodFromNanos = longest == 0 ? nowNanos : stoodFromNanos;
+                if (longest == 0) {
+                    stoodFromNanos = nowNanos;
+                    shrinkFromNanos = nowNanos + BURST_GROWTH_NANOS;
+                } else if (shrinkFromNanos - nowNanos < COSTLY_GRACE_NANOS && isServingCostlyBurst()) {
+                    shrinkFromNanos = nowNanos + COSTLY_GRACE_NANOS;
+                }
                 longest = Math.max(longest, steps.size());
-                double shareAllowed =
-                        1 - (double) (nowNanos - stoodFromNanos - BURST_GROWTH_NANOS) / BURST_DECLINE_NANOS;
+                double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
                 // One long pause of the process makes every step late, and is no overload.
                 boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_PATIENCE_NANOS;
                 if (late || steps.size() > shareAllowed * longest) {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue on a model loop, whose clock moves only as steps work or the loop idles. */
 class FairQueueTest implements Loop, Clock {
@@ -242,6 +244,59 @@ class FairQueueTest implements Loop, Clock {
         run(4);
         assertThat(herd.refused).isZero();
         assertThat(herd.longestNanos).isGreaterThan(2 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5_000, 7_000, 8_500})
+    void aHerdInASurgeThatIsUnderCapacityIsAnswered(int perSecond) {
+        App surge = new App("app", false, MILLI / 10, perSecond);
+        run(1);
+        App herd = new App("app", false, MILLI / 2, 1_500);
+        run(2);
+        apps.remove(herd);
+        int refused = surge.refused;
+        run(15);
+        assertThat(refused + surge.refused + herd.refused).isZero();
+        run(1);
+        assertThat(surge.longestNanos).isLessThan(5 * MILLI);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aStallAtHalfOfCapacityLosesNothingAndIsMadeUpAtFullSpeed(int seconds) {
+        App app = new App("app", false, MILLI / 10, 5_000);
+        run(1);
+        nowNanos += seconds * SECOND;
+        run(seconds + 1);
+        assertThat(app.refused).isZero();
+        run(1);
+        assertThat(app.longestNanos).isLessThan(5 * MILLI);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void aStallNearCapacityIsOverInFourSeconds(int seconds) {
+        App app = new App("app", false, MILLI / 10, 9_800);
+        run(1);
+        nowNanos += seconds * SECOND;
+        for (int second = 0; second < 4; second++) {
+            run(1);
+            assertThat(app.served).isGreaterThan(9_500);
+        }
+        run(1);
+        assertThat(app.refused).isZero();
+        assertThat(app.longestNanos).isLessThan(50 * MILLI);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10_500, 30_000, 100_000})
+    void pastCapacityOnlyTheExcessIsRefusedInEverySecond(int perSecond) {
+        App app = new App("app", false, MILLI / 10, perSecond);
+        for (int second = 0; second < 10; second++) {
+            run(1);
+            assertThat(app.served).isGreaterThan(9_500);
+        }
+        assertThat(app.longestNanos).isLessThan(55 * MILLI);
     }
 
     @Test
