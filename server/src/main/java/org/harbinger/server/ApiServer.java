@@ -124,9 +124,11 @@ public final class ApiServer implements AutoCloseable {
 
     /** Warns load balancers, sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
     public void drain() {
-        new CompletableFuture<>()
-                .completeOnTimeout(null, stopNotice.give().toNanos(), TimeUnit.NANOSECONDS)
-                .join();
+        if (node.topology().servers().size() > 1) {
+            stopNotice.give(time -> new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS)
+                    .join());
+        }
         front.beginDraining();
         node.leave().join();
         front.finishDraining(DRAIN_PATIENCE);

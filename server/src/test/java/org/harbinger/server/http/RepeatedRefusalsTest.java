@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,7 +51,7 @@ class RepeatedRefusalsTest implements Route.OnLoop {
             return headers.get("x-api-key", "none");
         };
         front = new HttpFront(host, routes, guard, (_, status, _) -> counted.addAndGet(status == 429 ? 1 : 0));
-        socket = new Socket("127.0.0.1", front.listen(new HostPort("127.0.0.1", 0), null));
+        socket = new Socket(InetAddress.getLoopbackAddress(), front.listen(new HostPort("127.0.0.1", 0), null));
         socket.setTcpNoDelay(true);
         overloaded.add("flood");
         firstRefusal = ask(search("first", "flood"));
