@@ -75,7 +75,13 @@ final class PushWriter {
 
     PushWriter(Host host, DirectoryCalls directory, ShardCalls shards, Handover handover, MapCache map, Clock clock) {
         this.host = host;
-        this.waves = new PushWaves<>(host, this::sendWave);
+        this.waves = new PushWaves<>(
+                host,
+                wave -> Futures.attempt(() -> sendWave(wave)).whenComplete((_, bug) -> {
+                    if (bug != null) {
+                        wave.forEach(one -> one.verdict.completeExceptionally(bug));
+                    }
+                }));
         this.directory = directory;
         this.handover = handover;
         this.map = map;
@@ -136,6 +142,11 @@ final class PushWriter {
     /** A wave holds several requests' pushes, so none of them waits for a partition or a shard that only another's need. */
     private CompletableFuture<Integer> sendWave(List<Pending> wave) {
         int partitions = map.topology().directoryGroups().size();
+        if (partitions == 0) {
+            // The server has set its folder aside, and its map with it, since these were let in.
+            wave.forEach(one -> one.verdict.complete(Optional.empty()));
+            return CompletableFuture.completedFuture(0);
+        }
         Map<Long, List<Pending>> byPartition = wave.stream()
                 .collect(Collectors.groupingBy(
                         one -> DirectoryCalls.partitionOf(one.push.getId(), partitions),

@@ -22,8 +22,8 @@ final class Workload {
 
     private static final int SENSORS_A_WRITE = 2;
 
-    /** Half of the sensors send uplinks in seeds with this digit for their millions. Others keep the plans that they had. */
-    private static final int UPLINK_MILLIONS = 5;
+    /** Half of the sensors send uplinks in the seeds of these millions. Others keep the plans that they had. */
+    private static final List<Long> UPLINK_MILLIONS = List.of(15L, 25L);
 
     private Workload() {}
 
@@ -62,7 +62,7 @@ final class Workload {
         events.sort(Comparator.comparingLong(Event::atMillis));
         Scenario played =
                 seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
-        return seed / 1_000_000 % 10 == UPLINK_MILLIONS
+        return UPLINK_MILLIONS.contains(seed / 1_000_000)
                 ? played.withUplinks(new Scenario.UplinkSpec(0.5, Plan.logUniform(random, 5_000, 300_000)))
                 : played;
     }
