@@ -52,11 +52,23 @@ final class JsonSyntax implements AnswerSyntax {
     private static final Literal ATTRIBUTES = Literal.of(",\"attributes\":{");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
+    private static final int LABEL_BIT = Field.LABEL.bit();
+    private static final int REASON_BIT = Field.REASON.bit();
+    private static final int PROBABILITY_BIT = Field.PROBABILITY.bit();
+    private static final int AGE_S_BIT = Field.AGE_S.bit();
+    private static final int LAT_BIT = Field.LAT.bit();
+    private static final int LON_BIT = Field.LON.bit();
+    private static final int DISTANCE_M_BIT = Field.DISTANCE_M.bit();
+    private static final int READING_BIT = Field.READING.bit();
+    private static final int NAME_BIT = Field.NAME.bit();
+    private static final int ATTRIBUTES_BIT = Field.ATTRIBUTES.bit();
+
     private final Degrees lats;
     private final Degrees lons;
     private final boolean geo;
     private final Query query;
     private final Projection shown;
+    private final int fieldBits;
     private int rowCount;
 
     JsonSyntax(Format format, Query query) {
@@ -65,6 +77,11 @@ final class JsonSyntax implements AnswerSyntax {
         this.lons = new Degrees(geo ? NOTHING : LON);
         this.query = query;
         this.shown = query.projection();
+        this.fieldBits = shown.fieldBits();
+    }
+
+    private boolean shows(int fieldBit) {
+        return (fieldBits & fieldBit) != 0;
     }
 
     private static Literal[] members(String name, Enum<?>[] values) {
@@ -109,17 +126,17 @@ final class JsonSyntax implements AnswerSyntax {
         at = id(text, at, rows, row);
         at = label(text, at, rows, row, verifiedForMillis);
         at = probability(text, at, rows.probability(row));
-        if (shown.has(Field.AGE_S) && rows.ageSeconds(row) != Rows.NO_AGE) {
+        if (shows(AGE_S_BIT) && rows.ageSeconds(row) != Rows.NO_AGE) {
             at = JsonText.integer(text, AGE.write(text, at), rows.ageSeconds(row));
         }
-        at = !geo && shown.has(Field.LAT) ? lats.write(text, at, rows.lat(row)) : at;
-        at = !geo && shown.has(Field.LON) ? lons.write(text, at, rows.lon(row)) : at;
+        at = !geo && shows(LAT_BIT) ? lats.write(text, at, rows.lat(row)) : at;
+        at = !geo && shows(LON_BIT) ? lons.write(text, at, rows.lon(row)) : at;
         double distanceMeters = rows.distanceMeters(row);
-        if (shown.has(Field.DISTANCE_M) && !Double.isNaN(distanceMeters)) {
+        if (shows(DISTANCE_M_BIT) && !Double.isNaN(distanceMeters)) {
             at = JsonText.twoPlaces(text, DISTANCE.write(text, at), (long) (distanceMeters * 100));
         }
-        at = shown.has(Field.READING) && rows.hasReading(row) ? reading(text, at, rows, row) : at;
-        if (shown.hasTexts()) {
+        at = shows(READING_BIT) && rows.hasReading(row) ? reading(text, at, rows, row) : at;
+        if (shows(NAME_BIT | ATTRIBUTES_BIT)) {
             at = texts(out, at, rows, row);
             text = out.array();
         }
@@ -132,10 +149,10 @@ final class JsonSyntax implements AnswerSyntax {
         out.reserve(MAX_TEXTS_BYTES);
         byte[] text = out.array();
         int at = start;
-        if (shown.has(Field.NAME)) {
+        if (shows(NAME_BIT)) {
             at = quoted(text, NAME.write(text, at), rows.nameUtf8(row), 0, rows.nameUtf8(row).length);
         }
-        if (shown.has(Field.ATTRIBUTES)) {
+        if (shows(ATTRIBUTES_BIT)) {
             at = ATTRIBUTES.write(text, at);
             byte[] packed = rows.attributes(row).packed();
             for (int from = 0, texts = 0; from < packed.length; texts++) {
@@ -175,9 +192,9 @@ final class JsonSyntax implements AnswerSyntax {
 
     private int label(byte[] text, int start, Rows rows, int row, long verifiedForMillis) {
         Label label = rows.label(row);
-        boolean labelled = shown.has(Field.LABEL);
+        boolean labelled = shows(LABEL_BIT);
         int at = labelled ? LABELS[label.ordinal()].write(text, start) : start;
-        if (label == Label.UNCHECKED && shown.has(Field.REASON)) {
+        if (label == Label.UNCHECKED && shows(REASON_BIT)) {
             return REASONS[rows.reason(row).ordinal()].write(text, at);
         }
         return label == Label.VERIFIED_MATCH && labelled
@@ -193,7 +210,7 @@ final class JsonSyntax implements AnswerSyntax {
     }
 
     private int probability(byte[] text, int start, float probability) {
-        if (!shown.has(Field.PROBABILITY)) {
+        if (!shows(PROBABILITY_BIT)) {
             return start;
         }
         int at = PROBABILITY.write(text, start);

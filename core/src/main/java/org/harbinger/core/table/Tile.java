@@ -29,21 +29,20 @@ final class Tile {
     void add(int[] run, int from, int to, Columns columns, Shape shape, SensorTable.Finds finds) {
         for (int next = from; next < to; ) {
             int count = Math.min(to - next, SLOTS - size);
-            for (int i = 0; i < count; i++) {
-                int slot = run[next + i];
-                slots[size + i] = slot;
-                lats[size + i] = columns.lat(slot);
-                lons[size + i] = columns.lon(slot);
-            }
+            System.arraycopy(run, next, slots, size, count);
             size += count;
             next += count;
             if (size == SLOTS) {
-                flush(shape, finds);
+                flush(columns, shape, finds);
             }
         }
     }
 
-    void flush(Shape shape, SensorTable.Finds finds) {
+    void flush(Columns columns, Shape shape, SensorTable.Finds finds) {
+        for (int i = 0; i < size; i++) {
+            lats[i] = columns.lat(slots[i]);
+            lons[i] = columns.lon(slots[i]);
+        }
         if (allNear) {
             shape.measureNear(lats, lons, size, measures);
         } else {
