@@ -28,7 +28,7 @@ final class TopScope {
         if (query.area().hasDistances()) {
             return nearest(query, limit, vouch, scope);
         }
-        table.find(new Shape(query.area()), scope.begunAtChange, scope);
+        table.find(Shape.of(query.area()), scope.begunAtChange, scope);
         int visits = scope.size;
         scope.keepWith(table, query.where(), 0);
         forecasts.make(query.range(), scope, 0, scope.size);
@@ -66,7 +66,7 @@ final class TopScope {
 
         while (true) {
             int from = scope.size;
-            table.find(new Shape(area.within(reachMeters)), scope.begunAtChange, scope);
+            table.find(Shape.of(area.within(reachMeters)), scope.begunAtChange, scope);
             visits += scope.size - from;
             scope.dropWithin(from, searchedMeters);
             scope.keepWith(table, query.where(), from);

@@ -20,7 +20,7 @@ class GeometryTest {
         double lat = AWKWARD_LATS[random.nextInt(AWKWARD_LATS.length)];
         double lon = AWKWARD_LONS[random.nextInt(AWKWARD_LONS.length)];
         Area.Circle circle = new Area.Circle(lat, lon, Math.pow(10, random.nextDouble(0, 7.4)));
-        Shape shape = new Shape(circle);
+        Shape shape = Shape.of(circle);
         Cells.Footprint footprint = new Cells.Footprint(circle);
         double spread = Math.min(180, circle.radiusMeters() / 60_000);
         for (int i = 0; i < 50; i++) {
@@ -37,7 +37,7 @@ class GeometryTest {
             } else {
                 assertThat(shape.measure(pointLat, pointLon)).isCloseTo(expected, within(1e-6 + expected * 1e-8));
                 assertHolds(footprint, pointLat, pointLon);
-                Shape justLargeEnough = new Shape(new Area.Circle(lat, lon, shape.measure(pointLat, pointLon)));
+                Shape justLargeEnough = Shape.of(new Area.Circle(lat, lon, shape.measure(pointLat, pointLon)));
                 assertThat(justLargeEnough.mayOverlap(pointLat, pointLat, pointLon, pointLon))
                         .isTrue();
             }
@@ -66,7 +66,7 @@ class GeometryTest {
     @Test
     void aBoxMayCrossTheAntimeridian() {
         Area.Box box = new Area.Box(179, -10, -179, 10);
-        Shape shape = new Shape(box);
+        Shape shape = Shape.of(box);
         for (double lon : new double[] {179, 180, -180, -179}) {
             assertThat(shape.contains(10, lon)).isTrue();
             assertHolds(new Cells.Footprint(box), 10, lon);
@@ -80,7 +80,7 @@ class GeometryTest {
         for (double west : new double[] {180, -180}) {
             for (double east : new double[] {180, -180}) {
                 Area.Box box = new Area.Box(west, -10, east, 10);
-                assertThat(new Shape(box).contains(5, west)).isTrue();
+                assertThat(Shape.of(box).contains(5, west)).isTrue();
                 assertHolds(new Cells.Footprint(box), 5, west);
             }
         }
@@ -96,7 +96,7 @@ class GeometryTest {
     @Test
     void theBoundsOfARangeHoldItsPointsAndLittleElse() {
         long cell = Cells.of(48.85, 2.35);
-        Shape bounds = new Shape(Cells.bounds(Area.EVERYWHERE, cell - 12_345_678, cell + 987_654_321));
+        Shape bounds = Shape.of(Cells.bounds(Area.EVERYWHERE, cell - 12_345_678, cell + 987_654_321));
         assertThat(bounds.contains(48.85, 2.35)).isTrue();
         assertThat(bounds.contains(48.95, 2.35)).isFalse();
     }

@@ -39,7 +39,7 @@ class SensorTableTest {
             assertThat(table.size()).isEqualTo(live.size());
         }
         for (int change = 0; change < history.size(); change++) {
-            Shape shape = new Shape(new Area.Circle(51 + random.nextDouble(0.1), 0, random.nextDouble(8000)));
+            Shape shape = Shape.of(new Area.Circle(51 + random.nextDouble(0.1), 0, random.nextDouble(8000)));
             List<String> found = new ArrayList<>();
             table.find(shape, change, (slot, _) -> found.add(table.id(slot)));
             List<String> unmeasured = new ArrayList<>();
@@ -71,8 +71,8 @@ class SensorTableTest {
         double holeMeters = random.nextDouble(7_000, 11_000);
         Map<Integer, Double> passedOver = new HashMap<>();
 
-        table.find(new Shape(circle), 1, passedOver::put);
-        table.find(new Shape(circle, holeMeters), 1, (slot, _) -> passedOver.remove(slot));
+        table.find(Shape.of(circle), 1, passedOver::put);
+        table.find(Shape.of(circle, holeMeters), 1, (slot, _) -> passedOver.remove(slot));
 
         assertThat(passedOver.values()).hasSizeGreaterThan(500).allMatch(meters -> meters < holeMeters);
     }

@@ -71,7 +71,7 @@ public final class Movers {
         if (byId.isEmpty()) {
             return List.of();
         }
-        Shape shape = new Shape(area);
+        Shape shape = Shape.of(area);
         return steps().filter(noted -> shape.contains(
                         noted.mover.getPlace().getLat(), noted.mover.getPlace().getLon()))
                 .map(noted -> noted.at(nowNanos))

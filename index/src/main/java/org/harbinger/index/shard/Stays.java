@@ -56,7 +56,7 @@ public final class Stays {
     }
 
     static boolean isNear(Point one, Point other) {
-        return new Shape(new Area.Circle(one.getLat(), one.getLon(), SAME_PLACE_METERS))
+        return Shape.of(new Area.Circle(one.getLat(), one.getLon(), SAME_PLACE_METERS))
                 .contains(other.getLat(), other.getLon());
     }
 

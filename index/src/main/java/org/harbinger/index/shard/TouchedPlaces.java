@@ -69,7 +69,7 @@ final class TouchedPlaces implements LongPredicate {
     @Override
     public boolean test(long key) {
         if (shape == null) {
-            shape = new Shape(area);
+            shape = Shape.of(area);
         }
         double lat = Float.intBitsToFloat((int) (key >> Integer.SIZE));
         double lon = Float.intBitsToFloat((int) key);

@@ -102,7 +102,7 @@ class SearchTest {
         }
         cluster.await(cluster.registry().putAll(sensors));
         cluster.settle();
-        Shape city = new Shape(CITY);
+        Shape city = Shape.of(CITY);
         sensors.sort(Comparator.comparingDouble((Sensor sensor) -> city.measure(sensor.lat(), sensor.lon()))
                 .thenComparing(Sensor::id));
 
@@ -249,7 +249,7 @@ class SearchTest {
         TestCluster cluster = new TestCluster(2, 5);
         List<Sensor> sensors = cluster.register(300);
         cluster.runSeconds(30);
-        Shape shape = new Shape(CITY);
+        Shape shape = Shape.of(CITY);
         List<String> nearest = sensors.stream()
                 .sorted(Comparator.comparingDouble(sensor -> shape.measure(sensor.lat(), sensor.lon())))
                 .limit(5)
@@ -314,7 +314,7 @@ class SearchTest {
 
         assertThat(cluster.node().topology().shardsOf(KIND)).hasSize(1);
         for (int i = 0; i < areas.size(); i++) {
-            Shape shape = new Shape(areas.get(i));
+            Shape shape = Shape.of(areas.get(i));
             Answer answer = cluster.await(answers.get(i));
             assertThat(ids(answer).stream().sorted().toList())
                     .isEqualTo(sensors.stream()
@@ -349,7 +349,7 @@ class SearchTest {
         assertThat(sensors)
                 .as("what a lagging replica lists may differ from the registrations, so its area is named too")
                 .allMatch(sensor ->
-                        answer.missing().stream().anyMatch(box -> new Shape(box).contains(sensor.lat(), sensor.lon())));
+                        answer.missing().stream().anyMatch(box -> Shape.of(box).contains(sensor.lat(), sensor.lon())));
     }
 
     @Test

@@ -153,7 +153,7 @@ class ShardStateTest {
         new Registrar(child, 0).depart(Depart.newBuilder().addRows(leaver(2)).build());
 
         List<String> listed = new ArrayList<>();
-        child.table.find(new Shape(Area.EVERYWHERE), pinned, (slot, _) -> listed.add(child.table.id(slot)));
+        child.table.find(Shape.of(Area.EVERYWHERE), pinned, (slot, _) -> listed.add(child.table.id(slot)));
         assertThat(child.table.size()).isZero();
         assertThat(listed).containsExactly("s");
     }

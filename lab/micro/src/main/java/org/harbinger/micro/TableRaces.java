@@ -22,7 +22,7 @@ import org.openjdk.jcstress.infra.results.L_Result;
 
 /** What a search may see of a table, with no lock, while its one writer is at work. */
 public final class TableRaces {
-    private static final Shape EVERYWHERE = new Shape(Area.EVERYWHERE);
+    private static final Shape EVERYWHERE = Shape.of(Area.EVERYWHERE);
     private static final Sensor HERE = Sensor.of("here", "k", "g", 1, 1);
     private static final Sensor MOVED = Sensor.of("here", "k", "g", 2, 2);
 
@@ -36,7 +36,10 @@ public final class TableRaces {
     }
 
     @JCStressTest
-    @Outcome(id = {"1, 1, 1, 1", "2, 2, 2, 2"}, expect = ACCEPTABLE, desc = "One reading or the other")
+    @Outcome(
+            id = {"1, 1, 1, 1", "2, 2, 2, 2"},
+            expect = ACCEPTABLE,
+            desc = "One reading or the other")
     @Outcome(expect = FORBIDDEN, desc = "Parts of two readings")
     @State
     public static class AReadingIsNeverTorn {
@@ -62,7 +65,10 @@ public final class TableRaces {
 
     /** The move also makes every column grow. */
     @JCStressTest
-    @Outcome(id = {"\\[here at 1\\]", "\\[here at 2\\]"}, expect = ACCEPTABLE, desc = "Before the move, or after it")
+    @Outcome(
+            id = {"\\[here at 1\\]", "\\[here at 2\\]"},
+            expect = ACCEPTABLE,
+            desc = "Before the move, or after it")
     @Outcome(expect = FORBIDDEN, desc = "Lost, seen twice, or half written")
     @State
     public static class AMovingSensorIsFoundOnce {
@@ -78,7 +84,10 @@ public final class TableRaces {
         @Actor
         public void read(L_Result seen) {
             List<String> found = new ArrayList<>();
-            table.find(EVERYWHERE, table.change(), (slot, _) -> found.add(table.id(slot) + " at " + (int) table.lat(slot)));
+            table.find(
+                    EVERYWHERE,
+                    table.change(),
+                    (slot, _) -> found.add(table.id(slot) + " at " + (int) table.lat(slot)));
             seen.r1 = found.toString();
         }
     }

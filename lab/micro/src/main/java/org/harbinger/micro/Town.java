@@ -11,9 +11,12 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.arm.ArmedOdds;
+import org.harbinger.core.arm.Arms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Vouch;
 import org.harbinger.core.table.SensorTable;
@@ -52,7 +55,8 @@ final class Town {
                     slot, bikes, random.nextInt(1, 5_000), NOW_MILLIS - ageMillis, VOUCH.tickMillis() - ageMillis);
         }
         table.publish();
-        search = new ShardSearch(table, forecaster);
+        ArmedOdds armed = new ArmedOdds(KIND, new Arms(), forecaster);
+        search = new ShardSearch(table, new ServiceOdds(table, armed, forecaster::lastValue));
     }
 
     private double lat() {

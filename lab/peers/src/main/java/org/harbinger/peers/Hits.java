@@ -23,7 +23,7 @@ final class Hits {
     private final Rows rows;
 
     Hits(Area area, Range range, boolean matchesOnly) {
-        this.shape = new Shape(area);
+        this.shape = Shape.of(area);
         this.range = range;
         this.matchesOnly = matchesOnly;
         this.rows = matchesOnly ? new Rows(16) : SpareRows.take(USUAL_LISTING_ROWS);

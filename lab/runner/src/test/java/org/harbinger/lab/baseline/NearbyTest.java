@@ -23,7 +23,7 @@ class NearbyTest {
                 .toList();
         Area circle = new Area.Circle(
                 random.nextGaussian(51.5, 0.02), random.nextGaussian(0, 0.04), random.nextDouble(6_000));
-        Shape shape = new Shape(circle);
+        Shape shape = Shape.of(circle);
         List<Integer> expected = IntStream.range(0, sensors.size())
                 .filter(i -> shape.contains(sensors.get(i).lat(), sensors.get(i).lon()))
                 .boxed()
