@@ -75,6 +75,7 @@ All 482 later writes got a 200, all 482 late ones got a 409, and nothing was und
 **Plain writes were refused for nothing.** When the map's leader was paused, four of those nine clients got a 503 that said a later write had been saved. A server kept only the last range that it had seen.
 A request first waits for a read of the map, and by then the new leader could have reserved its range. That range began after the request arrived, so the request could follow no ticket at all, however old.
 A server now keeps its last eight ranges, and takes the best bound of any. A killed leader did not show this, probably because its successor is elected within the 40 ms.
+With the fix, none of 830 plain writes was refused through three such pauses. After a forced recovery a held ticket got its 409, and new writes were saved.
 
 **A refused resume spent every budget.** Every `map.serve` was read for a lost ticket. `replaceKind` and both removals pass their request's `Patience` on, and are right. Resuming a gateway that a restore had paused was not.
 It first made all budgets count as spent, in a request of its own with no ticket. So a held resume got its 409, or a conditional one its 412, after it had stopped all reads for minutes. That step also stamped "the restore", and so could refuse a real step of one.

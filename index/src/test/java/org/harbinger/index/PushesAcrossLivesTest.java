@@ -45,6 +45,24 @@ class PushesAcrossLivesTest {
     }
 
     @Test
+    void shouldTakeOnlyALaterValueForASensorThatWasOutOfServiceAtAForcedRecovery() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading earlier = PushedReading.of("d", 9, cluster.sim.nowMillis() - 1_000);
+        push(PushedReading.outOfService("d", cluster.sim.nowMillis()));
+        cluster.settle();
+        List<String> lost = List.of("s0", "s1");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.runSeconds(10);
+        PushedReading later = PushedReading.of("d", 12, cluster.sim.nowMillis() - 1_000);
+
+        assertThat(push(earlier).answeredOutOfService()).isTrue();
+        assertThat(push(later).answeredOutOfService()).isFalse();
+    }
+
+    @Test
     void shouldNotTakeARepeatFromAClockThatIsAheadAtTheNextPlaceOfItsId() {
         cluster.await(cluster.registry().put(dock(51.5)));
         cluster.settle();

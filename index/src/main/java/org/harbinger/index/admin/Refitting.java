@@ -80,6 +80,8 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                         .setHold(Hold.newBuilder()
                                 .setMapVersion(held.version())
                                 .setKeepsMoveDates(true)
+                                // An epoch is no earlier than the second in which its recovery began.
+                                .setRecoveredAtMs(1_000 * (held.epoch() + 1))
                                 .setSeqFloor(forced ? held.cluster().getSeqFloor() : 0)));
     }
 

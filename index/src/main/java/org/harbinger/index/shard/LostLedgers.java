@@ -88,8 +88,8 @@ public final class LostLedgers {
         }
     }
 
-    /** For each slot that is out of service, what is still known of when it said so after a restore at that time. */
-    private static Map<Integer, TimeInterval> outOfServiceBounds(SensorTable table, long restoredMillis) {
+    /** For each slot that is out of service, what is still known of when it said so after a restore or recovery at that time. */
+    static Map<Integer, TimeInterval> outOfServiceBounds(SensorTable table, long restoredMillis) {
         Map<Integer, TimeInterval> bounds = new TreeMap<>();
         for (int slot = 0; restoredMillis != 0 && slot < table.slots(); slot++) {
             if (table.isLive(slot) && table.has(slot, SensorTable.ANSWERED_OUT)) {

@@ -38,7 +38,9 @@ record Mending(ShardState state, Registrar registrar, Splitting splitting, Consu
         }
         if (hold.getSeqFloor() > state.time.getSeqFloor() && versionFloor == state.time.getVersionFloor()) {
             state.table.publish(Math.max(state.table.change(), versionFloor));
+            var outOfService = LostLedgers.outOfServiceBounds(state.table, hold.getRecoveredAtMs());
             LostLedgers.distrustAll(state, hold.getSeqFloor(), false, hold.getKeepsMoveDates());
+            outOfService.forEach(state.table::setOutOfServiceTime);
             rebuild.accept(ShardImage.capture(state, state.info(), state.table.change())
                     .get());
         }
