@@ -123,16 +123,16 @@ class SlowClientTest implements Transport {
 
     @Test
     void aServerIsNotBlamedForTheTimeInWhichTheThreadWasNotListening() {
-        serversWakeNanos = 55 * MILLI;
-        for (int i = 0; i < 900; i++) {
-            search(nowNanos, new Tally());
-        }
         nextSearchNanos = Long.MAX_VALUE;
-        readingNanos = MILLI;
+        serversWakeNanos = 265 * MILLI;
+        CompletableFuture<Answer> search = client.search(QUERY.withWaitMillis(4_000));
+        // By now the server has been pinged. The thread looks at its sockets once more, and stalls before its next tick.
+        schedule(245 * MILLI, () -> nowNanos += 15 * MILLI);
+        schedule(246 * MILLI, () -> nowNanos += SECOND);
         offer(2);
 
-        // Reading one server's answers takes five times the patience with another. Only hedges may be added.
-        assertThat(searchesSent).isLessThan(1_000);
+        assertThat(search).isCompleted();
+        assertThat(searchesSent).isOne();
     }
 
     @Test
