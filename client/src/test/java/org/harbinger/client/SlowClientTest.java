@@ -126,7 +126,8 @@ class SlowClientTest implements Transport {
         nextSearchNanos = Long.MAX_VALUE;
         serversWakeNanos = 265 * MILLI;
         CompletableFuture<Answer> search = client.search(QUERY.withWaitMillis(4_000));
-        // By now the server has been pinged. The thread looks at its sockets once more, and stalls before its next tick.
+        // By now the server has been pinged. The thread looks at its sockets once more, and stalls before its next
+        // tick.
         schedule(245 * MILLI, () -> nowNanos += 15 * MILLI);
         schedule(246 * MILLI, () -> nowNanos += SECOND);
         offer(2);
