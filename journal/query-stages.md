@@ -58,6 +58,9 @@ In µs for a listing of 1,000 rows (138 kB of JSON), on the busy machine. Each c
 
 Parsing a query string in one pass, with Jackson's parser for numbers, took 2 µs off 10.6 in a profile. It was not timed more exactly.
 
+A replay of 20,000 sensors for five minutes, before and after all of these, gave the same report: 5,663 contacts, and every score alike. Only the bytes
+between servers differed, by 0.5% more, since an area's numbers now have tags. None of this has been timed on an idle machine, or beside Lucene.
+
 ## What did not pay
 
 | Tried | Result |
