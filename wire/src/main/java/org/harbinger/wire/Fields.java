@@ -151,7 +151,7 @@ public final class Fields {
 
     public long timeMillis(String name) {
         try {
-            return Instant.parse(text(name)).toEpochMilli();
+            return Instant.parse(required(name).isString() ? text(name) : "").toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw Refusal.invalid(name, "must be a time like 2027-01-04T08:01:10Z");
         }

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.harbinger.runtime.Host;
 
 /**
- * Gathers the pushes of a server's requests into waves. A log entry costs as much as fifty pushes, and a wave makes one for each shard
+ * Gathers the pushes of a server's requests into waves. A log entry costs as much as fifteen pushes, and a wave makes one for each shard
  * that it touches, whose frames and fsyncs are shared too.
  *
  * <p>A request that has the server to itself goes at once, since it has nothing to share with. Otherwise a wave waits for a beat, and

@@ -37,7 +37,7 @@ final class Pushes {
     private static final long LONGEST_PROBE_MILLIS = 15_000;
 
     /**
-     * Training costs ten times what the rest of a push does, on every replica. One push of each sensor in this time is more than our own
+     * Training costs four times what the rest of a push does, on every replica. One push of each sensor in this time is more than our own
      * reads have ever given it. See journal/pushed-readings.md.
      */
     private static final long TRAINING_MILLIS = 600_000;
