@@ -9,6 +9,7 @@ import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers stop on machines that stay up, and their wall clocks are set meanwhile. */
 class ClockAcrossRestartTest {
@@ -45,6 +46,19 @@ class ClockAcrossRestartTest {
         assertThat(cluster.node().clock().wallMillis() - cluster.clock("s0").wallMillis())
                 .isBetween(-100L, 100L);
         assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a clock that is put right looks like one that is set back",
+            withExceptions = AssertionError.class)
+    void shouldNotOverstateAnAgeOnceAClockThatWasAheadIsPutRight() {
+        TestCluster cluster = withOneReading(1);
+        restart(cluster, 0, 300);
+
+        restart(cluster, 0, -300);
+
+        assertThat(age(cluster)).isLessThan(60);
     }
 
     @Test
