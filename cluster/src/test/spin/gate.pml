@@ -110,7 +110,9 @@ byte spread;
 hidden byte scratch;
 hidden byte other;
 
+/* Fences only forbid steps, so letting them fall as early as they may loses no behaviour, and saves many states. */
 inline stepDown(s) {
+  for (other : 0 .. SERVERS - 1) { fences[other] = fences[other] & ~BIT(s) };
   leaders = leaders & ~BIT(s);
   candidates = candidates & ~BIT(s);
   tally[s] = 0
@@ -143,7 +145,7 @@ inline setBar(s, barTerm, barLast, known) {
   closed = closed & ~BIT(s);
   bar[s] = barLast;
   term[s] = (BUG != TERM_NOT_RAISED && barTerm > term[s] -> barTerm : term[s]);
-  fences[s] = (BUG == FENCES_NOT_ADOPTED -> fences[s] : (fences[s] | known) & ~BIT(s));
+  fences[s] = (BUG == FENCES_NOT_ADOPTED -> fences[s] : (fences[s] | known) & (leaders | candidates));
   openIfCaughtUp(s)
 }
 
@@ -173,7 +175,7 @@ inline restart(s) {
 /* A survey that takes its answers at once raises none unless it ends, since they only forbid steps. */
 inline raiseFences(s) {
   if
-  :: BUG != NO_FENCE && HAS(heard, s) -> fences[s] = fences[s] | spared
+  :: BUG != NO_FENCE && HAS(heard, s) -> fences[s] = fences[s] | (spared & (leaders | candidates))
   :: else
   fi
 }
@@ -229,8 +231,7 @@ inline answer(s) {
 #define LOWER_FENCE(s) \
   d_step { \
     (s) < SERVERS && HAS(fences[me], s) -> \
-    fences[me] = fences[me] & ~BIT(s); \
-    if :: BUG != FENCE_FALLS_UNASKED -> stepDown(s) :: else fi \
+    if :: BUG == FENCE_FALLS_UNASKED -> fences[me] = fences[me] & ~BIT(s) :: else -> stepDown(s) fi \
   }
 
 /* Gate.settlesEverything. */
@@ -258,7 +259,7 @@ inline answer(s) {
     MAY_SURVEY(s, t) && spread < SPREAD -> \
     spread++; surveyor = me; spared = (BIT(s) | BIT(t)) & ~BIT(me); answer(me); raiseFences(me) \
   }
-#define SURVEYS(s) SURVEY(s, me) :: SURVEY(s, ((s) + 1) % SERVERS) :: SURVEY(s, ((s) + 2) % SERVERS) :: SURVEY(s, ((s) + 3) % SERVERS)
+#define SURVEYS(s) SURVEY(s, ((s) + 1) % SERVERS) :: SURVEY(s, ((s) + 2) % SERVERS) :: SURVEY(s, ((s) + 3) % SERVERS)
 
 /* The fault model: one old copy at a time, and bad disks are a minority of the voters, or only one. */
 #define MAY_SPOIL (size[(old | lost) & ~BIT(me)] == 0 || (size[(old | lost) & ~BIT(me)] == 1 && size[FOUNDERS] == 5 && GOAL == FOUNDERS))
@@ -318,7 +319,7 @@ end:
      }
 
   /* The gate. */
-  :: SURVEYS(0) :: SURVEYS(1) :: SURVEYS(2) :: SURVEYS(3) :: SURVEYS(4) :: SURVEYS(5)
+  :: SURVEY(me, me) :: SURVEYS(0) :: SURVEYS(1) :: SURVEYS(2) :: SURVEYS(3) :: SURVEYS(4) :: SURVEYS(5)
   :: d_step { surveyor < SERVERS && !HAS(heard | spared, me) -> answer(me); raiseFences(me) }
   :: d_step { surveyor == me && (heard | spared) == ALL -> finishSurvey(me) }
 
