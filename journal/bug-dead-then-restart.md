@@ -18,3 +18,6 @@ the budgets, but if one of the two disks were an old copy, the group would go on
 **Cost.** SIGTERM can take its full 3 s while a peer is silent. A server that was only paused for over 1.2 s just then is dropped, and those groups wait for the stopped one to return.
 
 **Open.** A *crash* within 5 s of a death, and a death while a server that was paused is still dropped, wait for the operator. Each has a test that is expected to fail. The first has no safe fix with three replicas; the second is the price of dropping, without which every restart beside a dead server would wait.
+
+**Outcome with more servers.** Groups of four and five [go on beside one silent voter](five-voters.md), so the first case is closed from four servers on, and the second from five. `FiveVotersTest` and `FiveCopiesTest` check that.
+Both stay open for groups of three.

@@ -1,5 +1,7 @@
 # The restart gate
 
+This is the gate of groups of three. Its claim below that four answers of five suffice was wrong: [five voters](five-voters.md) has the lost write and the cure.
+
 ## The problem
 
 Raft assumes that a disk never forgets. Ours may be wiped, damaged or put back from an old copy, and an old copy looks

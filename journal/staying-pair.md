@@ -18,3 +18,5 @@ What else rested on "three of four":
 - **The gate** asks all four, as before. Lost data on both of the pair counts as a lost majority.
 
 Moves between zones, and clusters without zones, have no pair. Neither have the memberships that earlier releases logged.
+
+The pair and the voter that never answers have since been replaced by joint consensus for every change: see [five voters](five-voters.md).

@@ -1,0 +1,87 @@
+package org.harbinger.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Has Spin search every state of {@code gate.pml}, which explains the parameters. Sets of servers are bit masks. */
+class GateModelTest {
+    private static final Path MODEL = Path.of("src/test/spin/gate.pml");
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SERVERS=3",
+                "SERVERS=4 RESTARTERS=8",
+                "SERVERS=5 RESTARTERS=16 CANDIDATES=3",
+                "SERVERS=4 GOAL=7 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+                "SERVERS=4 FOUNDERS=7 GOAL=15 RESTARTERS=2 CANDIDATES=5 ENTRIES=3"
+            })
+    void noStateBreaksAnAssertion(String parameters) throws Exception {
+        assertSafe(search(parameters, "-O0"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NO_FENCE, SERVERS=5 RESTARTERS=16 CANDIDATES=3",
+        "FENCE_FALLS_UNASKED, SERVERS=5 RESTARTERS=16 CANDIDATES=3",
+        "FENCES_NOT_ADOPTED, SERVERS=5 RESTARTERS=24 CANDIDATES=4 RESTARTS=2",
+        "OLD_DISK_NOT_SUSPECTED, SERVERS=3",
+        "LOST_DATA_NOT_COUNTED, SERVERS=5 RESTARTERS=24 CANDIDATES=4 RESTARTS=2 WIPES=2",
+        "SUCCESSORS_IGNORED, SERVERS=4 GOAL=7 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+        "COMMITTED_MEMBERS_IGNORED, SERVERS=4 FOUNDERS=7 GOAL=15 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+        "NO_JOINT_STEP, SERVERS=4 GOAL=7 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+        "LEADER_ALWAYS_VOUCHES, SERVERS=5 RESTARTERS=16 CANDIDATES=3",
+        "TERM_NOT_RAISED, SERVERS=3",
+        "VOTES_BELOW_BAR, SERVERS=3",
+        "TWO_CONFIRM_A_READ, SERVERS=5 RESTARTERS=16 CANDIDATES=3"
+    })
+    void eachConditionIsNeeded(String bug, String parameters) throws Exception {
+        assertThat(search(parameters + " BUG=" + bug, "-O0")).contains("assertion violated");
+    }
+
+    /** These take minutes, and up to 3 GB. Run them after a change to the model: journal/five-voters.md. */
+    @ParameterizedTest
+    @EnabledIfSystemProperty(named = "model.large", matches = "true")
+    @ValueSource(strings = {"LARGE"})
+    void norDoesAnyStateOfALargeConfiguration(String parameters) throws Exception {
+        assertSafe(search(parameters, "-O2"));
+    }
+
+    private static void assertSafe(String report) {
+        assertThat(report).contains("errors: 0").doesNotContain("not completed", "depth too small");
+    }
+
+    private String search(String parameters, String optimisation) throws IOException, InterruptedException {
+        Files.copy(MODEL, folder.resolve("gate.pml"));
+        Stream<String> definitions = Stream.of(parameters.split(" ")).map(parameter -> "-D" + parameter);
+        run(Stream.of(Stream.of("spin"), definitions, Stream.of("-a", "gate.pml"))
+                .flatMap(words -> words)
+                .toList());
+        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=3000", "-o", "pan", "pan.c"));
+        return run(List.of(folder.resolve("pan").toString()));
+    }
+
+    private String run(List<String> command) throws IOException, InterruptedException {
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as("%s said %s", command, output).isZero();
+        return output;
+    }
+}
