@@ -29,7 +29,7 @@
 #ifndef WIPES /* How many of the restarts may be on an empty disk. */
 #define WIPES 0
 #endif
-#ifndef SPREAD /* How many surveys may take their answers one at a time, among other steps. The rest take them at once. */
+#ifndef SPREAD /* Who may make one survey in steps, and spare a server that can lead. Other surveys take all answers at once. */
 #define SPREAD 0
 #endif
 #ifndef TERMS
@@ -52,6 +52,7 @@
 #define TERM_NOT_RAISED 10
 #define VOTES_BELOW_BAR 11
 #define TWO_CONFIRM_A_READ 12
+#define NO_SECOND_ROUND 13
 #ifndef BUG
 #define BUG 0
 #endif
@@ -89,15 +90,19 @@ byte tally[SERVERS]; /* Votes, or acknowledgements of the last entry. Empty once
 
 #define IS_OPEN(s) (!HAS(closed, s) && bar[(s) % SERVERS] == 0)
 
-/* One survey is under way at a time. */
+/* Surveys. One takes all its answers in a single step. The other is spread over many, and only one of those is under way. */
+#define AT_ONCE 0
+#define IN_STEPS 1
+hidden byte k;
 byte surveyor = SERVERS;
-byte spared;
-byte heard;
-byte heardLost;
-byte heardGated;
-byte heardFences;
-byte heardTerm;
-byte heardLast;
+bool secondRound;
+byte spared[2];
+byte heard[2];
+byte heardLost[2];
+byte heardGated[2];
+byte heardFences[2];
+byte heardTerm[2];
+byte heardLast[2];
 
 /* The truth, which no server sees. */
 byte committed;
@@ -105,7 +110,7 @@ byte termsLed;
 byte old; /* Who runs on an old copy, and has not caught up. */
 byte restarts;
 byte wipes;
-byte spread;
+bool spread;
 
 hidden byte scratch;
 hidden byte other;
@@ -137,8 +142,8 @@ inline append(s, before, after) {
 }
 
 inline forgetSurvey() {
-  surveyor = SERVERS;
-  spared = 0; heard = 0; heardLost = 0; heardGated = 0; heardFences = 0; heardTerm = 0; heardLast = 0
+  if :: k == IN_STEPS -> surveyor = SERVERS; secondRound = false :: else fi;
+  spared[k] = 0; heard[k] = 0; heardLost[k] = 0; heardGated[k] = 0; heardFences[k] = 0; heardTerm[k] = 0; heardLast[k] = 0
 }
 
 inline setBar(s, barTerm, barLast, known) {
@@ -155,53 +160,59 @@ inline restart(s) {
   closed = closed | BIT(s);
   bar[s] = 0;
   if
-  :: surveyor == s -> forgetSurvey()
+  :: surveyor == s -> k = IN_STEPS; forgetSurvey()
   :: else
   fi
 }
 
 /* Survey.mayHideQuorum, for the configuration with these old and new voters. */
-#define SILENT (ALL & ~heard)
-#define HIDDEN (SILENT | (BUG == LOST_DATA_NOT_COUNTED -> 0 : heardLost))
+#define SILENT (ALL & ~heard[k])
+#define HIDDEN (SILENT | (BUG == LOST_DATA_NOT_COUNTED -> 0 : heardLost[k]))
 #define BOTH(set, o, n) (MAJORITY(set, o) && MAJORITY(set, n))
-#define WITH(s, o, n) (HAS(heardGated, s) && BOTH(HIDDEN | BIT(s), o, n))
+#define WITH(s, o, n) (HAS(heardGated[k], s) && BOTH(HIDDEN | BIT(s), o, n))
 #define SUSPECTS(o, n) (WITH(0, o, n) || WITH(1, o, n) || WITH(2, o, n) || WITH(3, o, n) || WITH(4, o, n) || WITH(5, o, n))
 #define HIDES(o, n) ((SILENT & ((o) | (n))) && (BOTH(HIDDEN, o, n) || (BUG != OLD_DISK_NOT_SUSPECTED && SUSPECTS(o, n))))
-#define BLOCKS(o, n) (HIDES(o, n) || BOTH(heardLost, o, n))
+#define BLOCKS(o, n) (HIDES(o, n) || BOTH(heardLost[k], o, n))
 
 /* The last committed entry of a log, as if every server knew at once what is committed. That asks the least of a survey. */
-#define SETTLED(e) (HAS(ancestors[committed], e) -> (e) : parent[e])
+#define HIGHEST(set) (((set) > 1) + ((set) > 3) + ((set) > 7) + ((set) > 15) + ((set) > 31))
+#define SETTLED(e) HIGHEST(ancestors[e] & ancestors[committed])
 
 /* A survey that takes its answers at once raises none unless it ends, since they only forbid steps. */
 inline raiseFences(s) {
   if
-  :: BUG != NO_FENCE && HAS(heard, s) -> fences[s] = fences[s] | (spared & (leaders | candidates))
+  :: BUG != NO_FENCE && HAS(heard[k], s) -> fences[s] = fences[s] | (spared[k] & (leaders | candidates))
   :: else
   fi
 }
 
-inline finishSurvey(s) {
-  scratch = SETTLED(heardLast);
-  if
-  :: (HAS(closed, s) || !AT_LEAST(heardLast, bar[s])) &&
-     !BLOCKS(oldVoters[heardLast], newVoters[heardLast]) &&
-     (BUG == COMMITTED_MEMBERS_IGNORED || !HIDES(oldVoters[scratch], newVoters[scratch])) &&
-     (BUG == SUCCESSORS_IGNORED || !BLOCKS(oldVoters[heardLast], oldVoters[heardLast])) &&
-     (BUG == SUCCESSORS_IGNORED || !BLOCKS(newVoters[heardLast], newVoters[heardLast])) ->
-     for (other : 0 .. SERVERS - 1) { if :: surveyor == SERVERS -> raiseFences(other) :: else fi };
-     setBar(s, heardTerm, heardLast, heardFences)
-  :: else
-  fi;
-  forgetSurvey()
+inline answer(s) {
+  heard[k] = heard[k] | BIT(s);
+  heardLost[k] = heardLost[k] | (lost & BIT(s));
+  heardGated[k] = (IS_OPEN(s) -> heardGated[k] : heardGated[k] | BIT(s));
+  heardFences[k] = heardFences[k] | fences[s];
+  heardTerm[k] = (term[s] > heardTerm[k] -> term[s] : heardTerm[k]);
+  heardLast[k] = (AT_LEAST(last[s], heardLast[k]) -> last[s] : heardLast[k])
 }
 
-inline answer(s) {
-  heard = heard | BIT(s);
-  heardLost = heardLost | (lost & BIT(s));
-  heardGated = (IS_OPEN(s) -> heardGated : heardGated | BIT(s));
-  heardFences = heardFences | fences[s];
-  heardTerm = (term[s] > heardTerm -> term[s] : heardTerm);
-  heardLast = (AT_LEAST(last[s], heardLast) -> last[s] : heardLast)
+inline finishSurvey(s) {
+  scratch = SETTLED(heardLast[k]);
+  if
+  :: (HAS(closed, s) || !AT_LEAST(heardLast[k], bar[s])) &&
+     !BLOCKS(oldVoters[heardLast[k]], newVoters[heardLast[k]]) &&
+     (BUG == COMMITTED_MEMBERS_IGNORED || !HIDES(oldVoters[scratch], newVoters[scratch])) &&
+     (BUG == SUCCESSORS_IGNORED || !BLOCKS(oldVoters[heardLast[k]], oldVoters[heardLast[k]])) &&
+     (BUG == SUCCESSORS_IGNORED || !BLOCKS(newVoters[heardLast[k]], newVoters[heardLast[k]])) ->
+     if
+     :: k == IN_STEPS && !secondRound && size[FOUNDERS | GOAL] >= 5 && BUG != NO_SECOND_ROUND ->
+        secondRound = true; heard[k] = 0; heardLost[k] = 0; heardGated[k] = 0; answer(s)
+     :: else ->
+        for (other : 0 .. SERVERS - 1) { if :: k == AT_ONCE -> raiseFences(other) :: else fi };
+        setBar(s, heardTerm[k], heardLast[k], heardFences[k]);
+        forgetSurvey()
+     fi
+  :: else -> forgetSurvey()
+  fi
 }
 
 /* Whether the open servers in the term of leader l take part in every election: ReadState.isConfirmedBy. */
@@ -247,17 +258,17 @@ inline answer(s) {
 #define HEAR(s) VOTE(s) :: ACCEPT(s) :: LOWER_FENCE(s) :: TAKE_VOUCH(s)
 
 /* A closed replica finds its bar, or a barred one a lower bar, without the servers s and t. Each may be itself, for none. */
-#define MAY_SURVEY(s, t) (surveyor == SERVERS && !IS_OPEN(me) && (s) < SERVERS && (t) < SERVERS)
 #define SURVEY(s, t) \
   d_step { \
-    MAY_SURVEY(s, t) -> \
-    spared = (BIT(s) | BIT(t)) & ~BIT(me); \
-    for (other : 0 .. SERVERS - 1) { if :: !HAS(spared, other) -> answer(other) :: else fi }; \
+    surveyor != me && !IS_OPEN(me) && (s) < SERVERS && (t) < SERVERS -> \
+    k = AT_ONCE; spared[k] = (BIT(s) | BIT(t)) & ~BIT(me); \
+    for (other : 0 .. SERVERS - 1) { if :: !HAS(spared[k], other) -> answer(other) :: else fi }; \
     finishSurvey(me) \
-  } \
-  :: d_step { \
-    MAY_SURVEY(s, t) && spread < SPREAD -> \
-    spread++; surveyor = me; spared = (BIT(s) | BIT(t)) & ~BIT(me); answer(me); raiseFences(me) \
+  }
+#define BEGIN_SURVEY(s) \
+  d_step { \
+    surveyor == SERVERS && HAS(closed, me) && HAS(SPREAD, me) && !spread && (s) < SERVERS && ((s) == me || HAS(CANDIDATES | 1, s)) -> \
+    k = IN_STEPS; spread = true; surveyor = me; spared[k] = BIT(s) & ~BIT(me); answer(me); raiseFences(me) \
   }
 #define SURVEYS(s) SURVEY(s, ((s) + 1) % SERVERS) :: SURVEY(s, ((s) + 2) % SERVERS) :: SURVEY(s, ((s) + 3) % SERVERS)
 
@@ -320,8 +331,9 @@ end:
 
   /* The gate. */
   :: SURVEY(me, me) :: SURVEYS(0) :: SURVEYS(1) :: SURVEYS(2) :: SURVEYS(3) :: SURVEYS(4) :: SURVEYS(5)
-  :: d_step { surveyor < SERVERS && !HAS(heard | spared, me) -> answer(me); raiseFences(me) }
-  :: d_step { surveyor == me && (heard | spared) == ALL -> finishSurvey(me) }
+  :: BEGIN_SURVEY(0) :: BEGIN_SURVEY(1) :: BEGIN_SURVEY(2) :: BEGIN_SURVEY(3) :: BEGIN_SURVEY(4) :: BEGIN_SURVEY(5)
+  :: d_step { surveyor < SERVERS && !HAS(heard[IN_STEPS] | spared[IN_STEPS], me) -> k = IN_STEPS; answer(me); raiseFences(me) }
+  :: d_step { surveyor == me && (heard[IN_STEPS] | spared[IN_STEPS]) == ALL -> k = IN_STEPS; finishSurvey(me) }
 
   /* Faults. A pause, a death or a cut link is a server that takes no steps, or none with some other. */
   :: d_step { MAY_RESTART && RESTARTS > 1 -> restart(me) }

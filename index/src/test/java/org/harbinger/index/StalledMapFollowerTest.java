@@ -59,7 +59,9 @@ class StalledMapFollowerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void shouldGoOnTakingKeysThroughAStallInWhichTheMapDoesNotChange(int servers) {
-        TestCluster busy = new TestCluster(2, servers);
+        // The simulation puts every other connection on the stalled loop, where a real server has none. A read among five
+        // voters needs two connections, and can find them stalled.
+        TestCluster busy = TestCluster.withThreeCopies(2, servers);
         busy.settle();
         busy.runSeconds(10);
         for (String server : busy.running()) {
@@ -78,7 +80,7 @@ class StalledMapFollowerTest {
     @ParameterizedTest
     @ValueSource(strings = {"s0", "s1", "s2", "s3", "s4"})
     void shouldNotLetTheMapsConfirmationHideARevocation(String stalled) {
-        TestCluster busy = new TestCluster(2, 5);
+        TestCluster busy = TestCluster.withThreeCopies(2, 5);
         busy.settle();
         busy.await(busy.admin().putKey(new ApiKey("app", "hash", 5)));
         busy.machine(stalled).stallLastLoop(Duration.ofSeconds(8));
