@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,9 +57,34 @@ class GateModelTest {
     /** These take minutes, and up to 3 GB. Run them after a change to the model: journal/five-voters.md. */
     @ParameterizedTest
     @EnabledIfSystemProperty(named = "model.large", matches = "true")
-    @ValueSource(strings = {"LARGE"})
+    @ValueSource(
+            strings = {
+                "SERVERS=3 RESTARTS=2 WIPES=1 TERMS=3 ENTRIES=3",
+                "SERVERS=4 RESTARTERS=8 CANDIDATES=3 SPREAD=8",
+                "SERVERS=5 RESTARTERS=24 CANDIDATES=4 RESTARTS=2 WIPES=2",
+                "SERVERS=4 FOUNDERS=7 GOAL=11 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+                "SERVERS=5 FOUNDERS=7 GOAL=31 RESTARTERS=2 CANDIDATES=4 ENTRIES=3",
+                "SERVERS=5 FOUNDERS=15 GOAL=31 RESTARTERS=2 CANDIDATES=5 ENTRIES=3",
+                "SERVERS=5 GOAL=7 RESTARTERS=2 CANDIDATES=9 ENTRIES=3",
+                "SERVERS=5 GOAL=15 RESTARTERS=2 CANDIDATES=17 ENTRIES=3",
+                "SERVERS=3 GOAL=3 TERMS=3 ENTRIES=4",
+                "SERVERS=3 FOUNDERS=3 GOAL=7 TERMS=3 ENTRIES=4",
+                "SERVERS=5 RESTARTERS=17",
+                "SERVERS=4 GOAL=7 ENTRIES=4",
+                "SERVERS=5 RESTARTERS=16 CANDIDATES=3 TERMS=3 ENTRIES=3",
+                "SERVERS=6 FOUNDERS=31 GOAL=47 RESTARTERS=2 CANDIDATES=4 ENTRIES=3",
+                "SERVERS=5 RESTARTERS=25 CANDIDATES=5 RESTARTS=2 WIPES=2"
+            })
     void norDoesAnyStateOfALargeConfiguration(String parameters) throws Exception {
         assertSafe(search(parameters, "-O2"));
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "model.large", matches = "true")
+    void aGroupOfFiveNeedsTheSecondRound() throws Exception {
+        String twoBadDisks = "SERVERS=5 RESTARTERS=17 CANDIDATES=4 RESTARTS=2 WIPES=1 SPREAD=16";
+
+        assertThat(search(twoBadDisks + " BUG=NO_SECOND_ROUND", "-O2")).contains("assertion violated");
     }
 
     private static void assertSafe(String report) {

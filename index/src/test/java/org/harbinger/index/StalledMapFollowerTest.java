@@ -59,7 +59,8 @@ class StalledMapFollowerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void shouldGoOnTakingKeysThroughAStallInWhichTheMapDoesNotChange(int servers) {
-        // The simulation puts every other connection on the stalled loop, where a real server has none. A read among five
+        // The simulation puts every other connection on the stalled loop, where a real server has none. A read among
+        // five
         // voters needs two connections, and can find them stalled.
         TestCluster busy = TestCluster.withThreeCopies(2, servers);
         busy.settle();
