@@ -1,6 +1,6 @@
 # Storms
 
-This is the alarm of the first release. [What neighbours share](neighbours.md) has replaced it; its code is last in the parent of commit 377a048.
+This is the alarm of the first release. [What neighbours share](neighbours.md) has replaced it, and [a budget](storm-budget.md) its multipliers; its code is last in the parent of commit 377a048.
 
 ## The problem
 
