@@ -88,7 +88,50 @@ A leader tells the shards around a district that has confirmed a move, of any ki
 The first version took every alert. A river's rise is confirmed again at every bend, so bays made over 1,000 sentinel reads a minute in the middle of the storm, for nothing. A district now takes one alert in five minutes, and none if it has just turned itself.
 The test on a cluster found that a shard whose sensors have each been read once has no districts yet, and so ignored every alert.
 
-ALERTS
+With shards of 2,500, on the fast cut and seed 22, once each:
+
+| | Costliest minute above the twin of large shards | First minute's calibration: bays, docks, air, rivers | As it leaves |
+|---|--:|---|---|
+| No alerts | 3,047 | 0.049, 0.045, 0.005, 0.031 | 0.012, 0.037, 0.025, 0.003 |
+| Alerts | 3,598 | 0.048, 0.036, 0.005, 0.015 | 0.011, 0.032, 0.030, 0.002 |
+
+So where apps ask, alerts gain little: a district is read every few seconds anyway. We kept them for the kind that nobody is asking about, which the test on a cluster shows being read, but **we have not measured that gain**. In `storm-uneven`, which never reaches
+the bays, alerts cost the bays 15% more contacts over the run. The other kinds met the storm's calibration and slices there, at 2,316 above the twin. If a quiet city shows no gain either, alerts should go.
+
+## The whole storm
+
+`storm-fifth` on seed 31, which we had not tuned on, cost 26,487 above its twin in the worst minute: 10,336 for bays and 16,151 for the rest, as the storm left. No slice failed from five minutes. [Results](../docs/results.md#storm) has the rest.
+
+It showed a cost that the cut hid, since there the middle bins of rivers are too small to count. While rivers rise, their unsure chances are 0.1 to 0.3 too low. They lagged before too, but less, and far fewer were unsure. Rivers alone, same seed:
+
+| | Calibration over the run | As it leaves | Contacts a sensor-hour | Costliest minute above calm |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 0.014 | 0.018 | 12.6 | 5,163 |
+| The budget (with the sentinels' bucket below, as are the next three) | 0.049 | 0.035 | 8.7 | 2,777 |
+| Without the boost for contrary forecasts | 0.060 | 0.031 | 8.2 | 2,633 |
+| Young forecasts calibrated in full where a district has moved | 0.055 | 0.029 | 8.9 | 2,939 |
+| 20 extra reads an hour | 0.022 | 0.047 | 10.0 | 5,113 |
+
+More reads hide the lag, and would use most of the room under the target. The bias is the model's, and is **open**. Our untested guess: a gauge that is read just before its own rise begins is taken for a bystander, and under a budget it is not read again in time.
+
+Bays reject 2.4% of their true matches, where the target is 1%. A storm that fills bays leaves few matches among many taken bays, each with an honest chance of a few percent, and 0.2.0 did no better with twice the reads. On a calm day even the poller misses 2%.
+
+## A small storm is still too dear
+
+A storm over 3,000 of the cut's sensors, on seed 22, cost 2,296 in its worst minute, and 2,037 on 0.2.0. Its proportion is 300. The budget holds its own sensors, but most of the cost is around it: news reaches every district of the shard, and each is read to refute it.
+
+We gave sentinels a bucket of their own, with 3 an hour for each disturbed sensor and a half for any (the commit "Limit the sentinels around a storm in proportion to it"). That gave 1,873, with no change in a large storm's cost, and a first minute for bays of 0.032 against 0.050.
+The doubt that is not refuted buys reads ahead instead. It also failed `CountErrorsTest`, for a reason that we did not find, so it was taken out again. Sending news only where its chance is over 5%, with half as many sensors on alert, gave 1,809 on top of it, but doubled the false claims of rivers.
+The cure is probably news that fades with the size of what has moved so far.
+
+## Other days
+
+`harborline-day`, seed 12, once each: 3.32 on 0.2.0 and 3.31 with the budget, and every gate passes on both. That run came before the slower spell of two states and the change for silent sensors.
+
+The recorded flood got a little worse. With air and rivers alone, air went from 10.82 to 11.27 and rivers from 5.89 to 6.14, and three river slices fail where one did. Real moves there keep 5 to 8% of the sensors disturbed, and those now count ten times over whether or not their answers need it.
+
+We ran it once more on the final code with no ration on apps: air took 11.16 and rivers 5.89, one river slice failed, and 4.9% of monitors were unchecked, against 5.0% with the ration. For air's first six hours the two runs were identical. So on this seed the ration
+is not why monitors are unchecked, and its default is unchanged. One run each cannot tell the rivers' difference from luck.
 
 ## Silent sensors
 

@@ -1,7 +1,6 @@
 package org.harbinger.core.plan;
 
 import org.harbinger.api.Family;
-import org.harbinger.api.Purpose;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 
@@ -10,8 +9,8 @@ import org.harbinger.core.table.SensorTable;
  * would only climb to its ceiling. Those sensors get the reads that they usually would and a fixed number more each, so a
  * storm costs in proportion to its size. What that cannot reach stays unchecked. Writer thread only.
  *
- * <p>A read draws on it as far as its sensor is {@linkplain Forecaster#disturbance disturbed}. Sentinels have a second bucket,
- * since most are read around a storm, to learn that it has not come. See journal/storm-budget.md.
+ * <p>It is a token bucket whose lower half is sold dearer and dearer, so that the best reads go first. A read draws on it as
+ * far as its sensor is {@linkplain Forecaster#disturbance disturbed}. See journal/storm-budget.md.
  */
 final class StormBudget {
     /** Reads an hour beyond the usual. A move leaves most states as they were, but puts every level in doubt. */
@@ -19,15 +18,10 @@ final class StormBudget {
 
     private static final double EXTRA_FOR_A_LEVEL = 10;
 
-    /** Sentinel reads an hour: for each disturbed sensor, and for every sensor, which covers patrols and a storm's first signs. */
-    private static final double SENTINELS_IN_A_STORM = 3;
-
-    private static final double SENTINELS_ANYWHERE = 0.5;
-    /** A small shard has the sentinels of this many sensors. */
-    private static final int FEWEST_SENSORS = 2000;
-
+    private static final double DEPTH_SECONDS = 5;
     private static final double LEAST_DEPTH = 32;
-    private static final double LEAST_SENTINEL_DEPTH = 64;
+    /** In prices, when the bucket is empty. It goes on rising below that. */
+    private static final double EMPTY_SURCHARGE = 100;
     /** A read that a query waits for pays this part of the surcharge, so the others give way first. */
     private static final double AWAITED_PART = 0.1;
 
@@ -49,8 +43,9 @@ final class StormBudget {
     private double need;
     private double disturbedNeed;
 
-    private final PricedBucket reads = new PricedBucket(LEAST_DEPTH);
-    private final PricedBucket sentinels = new PricedBucket(LEAST_SENTINEL_DEPTH);
+    private double depth = LEAST_DEPTH;
+    /** The tokens as a share of the depth, so that a storm which grows does not find the bucket nearly empty. */
+    private double level = 1;
 
     StormBudget(Family family, SensorTable table, Forecaster forecaster, Demand demand) {
         this.table = table;
@@ -62,13 +57,11 @@ final class StormBudget {
     /** Takes the shard's usual reads a second. */
     void pass(double seconds, double usualPerSecond) {
         survey(seconds);
-        double disturbed = disturbedShare * table.size();
+        double perSecond = shareOfReads() * usualPerSecond + disturbedShare * table.size() * extraPerSensorSecond;
+        depth = Math.max(LEAST_DEPTH, perSecond * DEPTH_SECONDS);
         // When the storm has gone, nothing else would fill it.
-        reads.fill(
-                disturbed < 1 ? LEAST_DEPTH : shareOfReads() * usualPerSecond + disturbed * extraPerSensorSecond,
-                seconds);
-        double perHour = disturbed * SENTINELS_IN_A_STORM + Math.max(FEWEST_SENSORS, table.size()) * SENTINELS_ANYWHERE;
-        sentinels.fill(perHour / Aim.HOUR_SECONDS, seconds);
+        double leastPerSecond = disturbedShare * table.size() < 1 ? depth / DEPTH_SECONDS : 0;
+        level = Math.min(1, level + Math.max(leastPerSecond, perSecond) * seconds / depth);
     }
 
     private void survey(double seconds) {
@@ -94,21 +87,20 @@ final class StormBudget {
 
     /** Whether the budget limits the reads, and not the price. */
     boolean isHoldingBack() {
-        return reads.isHoldingBack();
+        return spent() > 0;
     }
 
     /** What a read costs beyond the price, in prices. */
-    double surcharge(double disturbance, Purpose purpose) {
-        double surcharge = reads.surcharge(disturbance);
-        return switch (purpose) {
-            case QUERY -> AWAITED_PART * surcharge;
-            case SENTINEL -> surcharge + sentinels.surcharge(1);
-            default -> surcharge;
-        };
+    double surcharge(double disturbance, boolean awaited) {
+        return (awaited ? AWAITED_PART : 1) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent()) - 1);
     }
 
-    void take(double disturbance, Purpose purpose) {
-        reads.take(disturbance);
-        sentinels.take(purpose == Purpose.SENTINEL ? 1 : 0);
+    /** How far into its lower half the bucket is. */
+    private double spent() {
+        return Math.max(0, 1 - 2 * level);
+    }
+
+    void take(double disturbance) {
+        level = Math.max(-1, level - disturbance / depth);
     }
 }

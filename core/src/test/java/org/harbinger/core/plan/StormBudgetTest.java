@@ -40,15 +40,11 @@ class StormBudgetTest {
     }
 
     private int readsInAMinute(int stormBays) {
-        return readsInAMinute(0, stormBays, Purpose.AHEAD);
-    }
-
-    private int readsInAMinute(int from, int to, Purpose purpose) {
         int admitted = 0;
         for (int second = 0; second < MINUTE; second++) {
             town.pass(1);
             for (int tries = 0; tries < 40; tries++) {
-                admitted += request(from, to, purpose) == null ? 1 : 0;
+                admitted += request(0, stormBays, Purpose.AHEAD) == null ? 1 : 0;
             }
         }
         return admitted;
@@ -74,15 +70,6 @@ class StormBudgetTest {
         assertThat(Collections.frequency(ahead, Reason.BUDGET)).isGreaterThan(15);
         assertThat(request(0, BAYS / 8, Purpose.QUERY)).isNull();
         assertThat(request(BAYS / 2, BAYS, Purpose.AHEAD)).isNull();
-    }
-
-    /** They may have 3 an hour for each of the storm's sensors and a half for every sensor, where the pace would allow 800. */
-    @Test
-    void theSentinelsAroundAStormAreInProportionToIt() {
-        blow(BAYS / 4);
-        readsInAMinute(BAYS / 2, BAYS, Purpose.SENTINEL);
-
-        assertThat(readsInAMinute(BAYS / 2, BAYS, Purpose.SENTINEL)).isBetween(100, 200);
     }
 
     @Test
