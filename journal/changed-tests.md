@@ -1,0 +1,53 @@
+# Tests that changed since 0.2.0
+
+A fault test that is wrong may only be replaced by one as strict, and someone who did not write the change must check that.
+This is that check, for a22198db to 9549e6ad. It was done by reading the changes beside the manual. Nothing was built or run,
+so the mends below are untried. No change was seen to hide lost data or a wrong answer, but some tests now ask less.
+
+## Weaker than before
+
+| Test | Why it is weaker | Mend |
+|---|---|---|
+| `RebuiltDirectoryTest` (88053536) | A limit was raised to fit a failure. The cap of 10,000 tries ran out within a forced map's wait of 35 s. The new bound of 60 s suits a forced map, but also applies when the map keeps its majority. | In `findAPartitionToLose`, take only a partition whose loss leaves the map a majority, and put the cap back. Keep the forced map as a second case, with 60 s. |
+| `StalledMapFollowerTest` (f20118a1) | Two tests were moved to three copies, because a read among five voters can stall in the simulation. The reason is true: `RealHost` keeps connections off the state loops. But the default for five servers now has no such test, and the reason does not apply to the test of revocation. | Run `shouldNotLetTheMapsConfirmationHideARevocation` on `new TestCluster(2, 5)` too. Keep simulated connections off the stalled loop, and run the other test on five voters again. |
+| Outside check, P43 (9549e6ad) | It excuses a 401 during any recovery. Only a recovery of the map replaces the token. | Save `new_token` in the `recovered` event when `_run_recovery` took one, and require it in `old_token`. |
+| `RandomDisastersTest` (c584b280) | A restore may now leave answers incomplete, as the manual says. But the test asks the cluster's own `coveringMark` whether it may, so a cluster that drops a good mark passes. `BackupCoverageTest` covers that only in fixed cases. With five voters, a group can also be lost whole beside a surviving map only on six or seven servers. | In that branch, also assert from `Traffic`'s own record that a write which could add an id was under way after `beginBackup`, or that a forced map could have lost the mark. Run each seed on `withThreeCopies` too. |
+| `WrongClockAtStartTest.shouldGoOnLearningFromADeviceThatAnswersWithAStoredSample` | Its text is unchanged, but its `restart` only kills the process. The server now carries its time over that, so it no longer starts with its time a year back. | Run it with `crash()` and with `losePower()`. |
+| The burn's old seeds | They keep their plans, but their five or six servers now give five voters. So the seeds that once failed no longer meet groups of three. No test in the suite burns a seed from 20,000,000. | Have `seedsThatOnceFailedPass` also run with `withReplicas(3, 3)`, and add one large seed. |
+| `SlowClientTest.aServerIsNotBlamedForTheTimeInWhichTheThreadWasNotListening` (d139f45a) | The new case is exact, with one search sent once. It replaced a different one, in which reading 900 answers makes the thread late. | Keep both. |
+
+## Weaker because the promise is
+
+| Test | Verdict |
+|---|---|
+| Outside check, P36 (9549e6ad) | A check that failed was deleted, and the product still makes those reads. The guarantee states them, and the checks that bound them are unchanged: three tries, and none after an answer. This is an accepted limit, and no fix. `promises.md` should still say "Weaker since 0.1.0". |
+| Outside check, P57 (c6b2b7ea) | 8 s became 15 s, which is the manual's 7 s of notice and 8 s to stop. The changelog needs that as an upgrade step. The two parts are not timed apart, so a server that gave the short notice could take almost 13 s to stop. |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| Outside check, the new token | Stricter. It sends the old token to every running server after a recovery, and looks for every token in the files. A recovery loses a majority of a group of any size. |
+| Outside check, P18 and P19 | Stricter. The exceptions for `reject_below=0` are gone. |
+| `RecoveryStateTest` | As strict. It takes a real backup mark in place of `true`, and three cases ask for the three copies that they were written for. No expected result changed. |
+| `StalledMapFollowerTest`, revocation within a second | Stricter. An expected failure now passes, and looks every millisecond for 5 s. It takes a 503 as a refusal, as the changelog does, and requires the stall to end. |
+| `MisdatedEvidenceTest`, `SuspendWithWrongClockTest`, `AuditTest`, and the changed line of `WrongClockAtStartTest` | As strict. A power cut replaces a kill, which keeps the wrong clock in force and loses unsynced writes too. No assertion changed. One expected failure now passes for a stop, and remains for a reboot. `ClockAcrossRestartTest` has the kills. |
+| `GatekeeperTest` | As strict. The stalled server is also cut off, since a stall alone no longer gives a 503. Its assertions are unchanged. |
+| `OlderCommandTest` | As strict. The refusal moved from the listing of sensors to `GET /v1/keys?hashes=true`, which the backups of 47b4fe5 and aa481e6 send too. It tries more versions. |
+| The burn's faults and oracles | Stricter. There are five new kinds of fault, held writes, and mixed versions. Every write is now checked against the map. Beside a bad disk a group needs at least as many copies as before. Half of the starts with a wrong clock now follow a reboot. |
+| The burn's count of the operator's steps | It follows the benchmark. Steps after planned disasters are counted apart, and small steps now count too. |
+| The drills and planted bugs | Stricter. There are three more bugs and one more drill. The drill of edits gains small budgets at its end, and loses nothing. |
+| The checker, without uplinks | Stricter. The exception for `reject_below=0` is gone. |
+| The checker, with uplinks | This is new, and looser than the benchmark's rule that each number and value agrees with the contact log. A number that no contact had passes if an earlier reading or one of the last 1,000 uplinks had its value, which says little for a bay. `SavedPushes` bounds the age, with 16 s of slack. |
+| The scorer and the gates | As strict. They only gain figures for storms. An absent true match counts as rejected. That figure covers listings, and not `top`. |
+| The storm's targets | They follow the benchmark: 30,000 contacts above the twin, 1% rejected, 20% unchecked, and calibration as it leaves. A figure that was not measured fails. Minutes are the clock's, and a front that begins within one is no longer charged both; `storm-front` begins on the minute. |
+| The target for repair | Stricter. It waits for up to five copies, though its name still says three. |
+| `CalibratorTest`, `StormTest`, `Town`, `FairQueueTest`, `ScorerTest` | They only gain cases. |
+| `OnsetTest`, `SecondReadingsTest` | Stricter. Two expected failures now pass, with the same bounds. |
+| `FillingTest` | As strict. The checksum is the same, and the bytes that version 5 appends must be as new. |
+| `SpoiltAdviceTest`, `GeometryTest`, `SensorTableTest`, `GatesTest`, `RepeatedRefusalsTest`, `RevocationTest` | As strict. They follow changed names and signatures. |
+| `StressCommandTest` | Stricter. It also checks the contacts above the twin's. |
+| `StopNoticeTest` | As strict. It follows the manual's short notice, and checks that `/readyz` fails during it. |
+| `GivenUpWriteTest` | As strict under the rule of tickets. A repeat is now sent, and must carry its first ticket. The burn's `TicketIgnored` shows that a server which saves it is caught. |
+| `DeliveryTest`, `ApiTest` | Stricter. They gain cases. `ApiTest` leaves out `where.KEY`, which OpenAPI no longer lists. |
+| Tests in `lab/replay` | None was changed. |
