@@ -12,7 +12,7 @@ import org.harbinger.lab.score.Share;
 public final class QueryBook {
     private static final long AFTER_FAULT_MILLIS = 10_000;
     /** A query that may wait and takes this long has waited for the radio. */
-    private static final int WAITED_MICROS = 25_000;
+    private static final int WAITED_MICROS = 60_000;
 
     private static final double SMALL_BOUND_MILLIS = 10;
     private static final double LARGE_BOUND_MILLIS = 50;
@@ -54,12 +54,12 @@ public final class QueryBook {
     private final Histogram noWait = Latency.newHistogram();
     private final Histogram large = Latency.newHistogram();
     private final Histogram waiting = Latency.newHistogram();
+    private final Histogram waited = Latency.newHistogram();
     private final Histogram beyondWait = Latency.newHistogram();
     private final Map<FaultLog.Entry, Aftermath> aftermaths = new LinkedHashMap<>();
     private long sent;
     private long failed;
     private long incomplete;
-    private long waited;
     private long outsideFaults;
     private long wholeOutsideFaults;
 
@@ -74,7 +74,9 @@ public final class QueryBook {
         if (outcome.waitMillis() > 0) {
             waiting.recordValue(outcome.latencyMicros());
             beyondWait.recordValue(Math.max(0, outcome.latencyMicros() - outcome.waitMillis() * 1000L));
-            waited += outcome.latencyMicros() >= WAITED_MICROS ? 1 : 0;
+            if (outcome.latencyMicros() >= WAITED_MICROS) {
+                waited.recordValue(outcome.latencyMicros());
+            }
         } else {
             (outcome.large() ? large : noWait).recordValue(outcome.latencyMicros());
         }
@@ -106,15 +108,19 @@ public final class QueryBook {
 
     public Totals totals() {
         double whole = outsideFaults == 0 ? 1 : (double) wholeOutsideFaults / outsideFaults;
-        return new Totals(sent, failed, incomplete, whole, Share.of((double) waited, (double) waiting.getTotalCount()));
+        return new Totals(sent, failed, incomplete, whole, Share.of((double) waited.getTotalCount(), (double) waiting.getTotalCount()));
     }
 
-    /** By class of request: {@code no_wait}, {@code large}, {@code waiting}, and the last one's {@code beyond_wait}. */
+    /**
+     * By class of request: {@code no_wait}, {@code large} and {@code waiting}. Of the last, {@code waited} has those that waited for
+     * the radio, and {@code beyond_wait} the time past {@code wait_ms}.
+     */
     public Map<String, Latency> latencies() {
         Map<String, Latency> latencies = new LinkedHashMap<>();
         latencies.put("no_wait", Latency.ofMicros(noWait));
         latencies.put("large", Latency.ofMicros(large));
         latencies.put("waiting", Latency.ofMicros(waiting));
+        latencies.put("waited", Latency.ofMicros(waited));
         latencies.put("beyond_wait", Latency.ofMicros(beyondWait));
         return latencies;
     }
