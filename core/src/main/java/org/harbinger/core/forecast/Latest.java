@@ -11,11 +11,19 @@ final class Latest {
     /** Twice the time plus two, and one more if stuck. Zero is no evidence. */
     private volatile long[] entries = {};
 
+    private long boundMillis = Track.NEVER;
+
     void set(int slot, long millis, boolean stuck) {
         if (slot >= entries.length) {
             entries = Arrays.copyOf(entries, slot + Math.max(64, slot / 8));
         }
+        boundMillis = Math.max(boundMillis, millis);
         ENTRY.setRelease(entries, slot, millis == Track.NEVER ? 0 : (millis + 1) << 1 | (stuck ? 1 : 0));
+    }
+
+    /** The latest time that any sensor has ever had. For the writer. */
+    long boundMillis() {
+        return boundMillis;
     }
 
     long millis(int slot) {

@@ -10,9 +10,10 @@ import org.harbinger.core.table.SensorTable;
 public final class FutureModels {
     private FutureModels() {}
 
-    /** Whether any model that ends after that time still counts. */
+    /** Whether any model that ends after that time still counts. It scans the shard only if one may. */
     public static boolean anyAfter(ShardState state, long millis) {
-        return endingAfter(state, millis).findAny().isPresent();
+        return state.contents.forecaster().lastReadBoundMillis() > millis
+                && endingAfter(state, millis).findAny().isPresent();
     }
 
     static void outdate(ShardState state, long afterMillis) {

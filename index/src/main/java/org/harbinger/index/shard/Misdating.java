@@ -14,9 +14,12 @@ import org.harbinger.core.table.SensorTable;
 public final class Misdating {
     private Misdating() {}
 
-    /** Whether a server has dated any word later than clocks may differ. */
+    /** Whether a server has dated any word later than clocks may differ. It scans the shard only if one may have. */
     public static boolean shows(ShardState state, long nowMillis) {
-        return latestMillis(state) > nowMillis + EvidenceAge.SKEW_MILLIS;
+        long limitMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
+        long boundMillis =
+                Math.max(state.table.outOfServiceBoundMillis(), state.contents.forecaster().lastReadBoundMillis());
+        return boundMillis > limitMillis && latestMillis(state) > limitMillis;
     }
 
     /** The latest date that a server has given any word, or {@link Long#MIN_VALUE}. */
