@@ -50,9 +50,7 @@ final class AwaitedReads {
         long heldMillis = prober.monotonicMillis() - arrivedMillis;
         long leftMillis = Math.max(ask.getLeftMs(), ask.getWaitMs()) - heldMillis;
         if (!awaited.isEmpty()) {
-            prober.waiters()
-                    .await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()))
-                    .thenRun(this::answer);
+            prober.await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()), this::answer);
         } else if (busy && !readMeanwhile && heldMillis < MOST_HELD_MILLIS && Prober.mayTryAgain(leftMillis)) {
             prober.afterBusyPause(() -> turn(true));
         } else {

@@ -1,5 +1,6 @@
 package org.harbinger.index.probe;
 
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -8,27 +9,46 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 
 /**
- * Runs tasks on a loop at the next multiple of 25 ms. Thread-safe.
+ * Runs tasks on a loop at the next multiple of 40 ms on the wall clock. Thread-safe.
  *
- * <p>A sensor takes five times that to answer, so what leaders hear and propose can wait for it. All of a server's loops
- * keep the same beat, and one wake-up, frame and fsync then serves many contacts.
+ * <p>A sensor takes three times that to answer, so what leaders hear and propose can wait for it. All loops of all servers
+ * keep the same beat, so a server's entries share a frame to each peer, and one fsync saves them along with its peers'. Clocks
+ * that disagree cost only that sharing, and at most one more beat for a query that waits.
  */
 public final class Beat implements Executor {
-    private static final long PERIOD_NANOS = 25_000_000;
+    static final long PERIOD_MILLIS = Long.getLong("x.beat", 40);
+
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    public static final long PERIOD_NANOS = PERIOD_MILLIS * NANOS_PER_MILLI;
 
     private final Loop loop;
     private final Clock clock;
+    private final long earlyNanos;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> lastTasks = new ArrayDeque<>();
     private final AtomicBoolean due = new AtomicBoolean();
+    /** The wall clock less the monotonic one. Whoever has set {@link #due} may use it. */
+    private long wallLeadNanos;
 
-    public Beat(Loop loop, Clock clock) {
+    /** It strikes {@code earlyNanos} before the servers' common beat. */
+    public Beat(Loop loop, Clock clock, long earlyNanos) {
         this.loop = loop;
         this.clock = clock;
+        this.earlyNanos = earlyNanos;
     }
 
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
+        awaitBeat();
+    }
+
+    /**
+     * Runs {@code task} at the end of a beat, so that it can send off together what the other tasks led to. One that is added from there
+     * runs at the next. Only for the loop.
+     */
+    public void executeLast(Runnable task) {
+        lastTasks.add(task);
         awaitBeat();
     }
 
@@ -38,27 +58,34 @@ public final class Beat implements Executor {
         }
     }
 
+    /** The wall clock rounds down to a millisecond, so the greatest lead is the truest, unless that clock has gone back. */
     private void setTimer() {
-        loop.schedule(PERIOD_NANOS - Math.floorMod(clock.monotonicNanos(), PERIOD_NANOS), this::strike);
+        long wallNanos = clock.wallMillis() * NANOS_PER_MILLI;
+        long nowNanos = clock.monotonicNanos();
+        long leadNanos = wallNanos - nowNanos;
+        if (leadNanos > wallLeadNanos || leadNanos < wallLeadNanos - 2 * NANOS_PER_MILLI) {
+            wallLeadNanos = leadNanos;
+        }
+        loop.schedule(PERIOD_NANOS - Math.floorMod(nowNanos + wallLeadNanos + earlyNanos, PERIOD_NANOS), this::strike);
     }
 
-    /**
-     * The second pass runs what the first led to, so a request is proposed on the beat that hears it. A busy beat sets
-     * the next itself, since another thread would have to wake the loop to do that.
-     */
+    /** A busy beat sets the next itself, since another thread would have to wake the loop to do that. */
     private void strike() {
-        if (tasks.isEmpty()) {
+        if (tasks.isEmpty() && lastTasks.isEmpty()) {
             due.set(false);
             if (!tasks.isEmpty()) {
                 awaitBeat();
             }
             return;
         }
-        for (int pass = 0; pass < 2; pass++) {
-            for (int left = tasks.size(); left > 0; left--) {
-                tasks.remove().run();
-            }
-        }
+        runWaiting(tasks);
+        runWaiting(lastTasks);
         setTimer();
+    }
+
+    private static void runWaiting(Queue<Runnable> queue) {
+        for (int left = queue.size(); left > 0; left--) {
+            queue.remove().run();
+        }
     }
 }

@@ -23,12 +23,14 @@ public final class ReadRequests implements Rpc.Handler {
     private record Addressed(String server, ReadsReply reply) {}
 
     private final Rpc rpc;
+    private final Beat beat;
     private final Function<AskReads, CompletableFuture<ReadsReply>> leaders;
     private final Batcher<Addressed> replies;
 
     /** {@code leaders} fails an ask for a shard that this server does not lead. */
-    public ReadRequests(Rpc rpc, Loop loop, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
+    public ReadRequests(Rpc rpc, Loop loop, Beat beat, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
         this.rpc = rpc;
+        this.beat = beat;
         this.leaders = leaders;
         this.replies = new Batcher<>(loop, REPLY_GAP_NANOS, this::send);
     }
@@ -44,7 +46,8 @@ public final class ReadRequests implements Rpc.Handler {
                         fromServer, answer.setTicket(ask.getTicket()).build()));
             });
         }
-        return CompletableFuture.completedFuture(ByteString.EMPTY);
+        // The receipt leaves along with the beat's entries.
+        return CompletableFuture.supplyAsync(() -> ByteString.EMPTY, beat);
     }
 
     private void send(List<Addressed> ready) {

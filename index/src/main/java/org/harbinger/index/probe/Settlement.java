@@ -59,12 +59,17 @@ final class Settlement {
         watched.remove(id);
     }
 
+    /** Whether the sensor's outcome is in the next entry. */
+    boolean isReported(String id) {
+        return reported.contains(id);
+    }
+
     /** The endings that were passed on so far have been proposed. */
     void proposed() {
         reported.clear();
     }
 
-    void closeReported(ShardState state, Report report) {
+    void closeReported(ShardState state, Report report, long arrivedWallMillis) {
         SensorTable table = state.contents().table();
         for (Outcome outcome : report.getOutcomesList()) {
             String id = outcome.getSensor();
@@ -76,7 +81,13 @@ final class Settlement {
                     && charge.getBootId() == report.getBootId()
                     && outcome.getSeq() == table.lastSeq(table.slotOf(id))
                     && reported.add(id)) {
-                closes.accept(closeOf(outcome));
+                Close.Builder close = closeOf(outcome);
+                closes.accept(close);
+                if (close.getEnding() != Ending.ENDING_NOT_SENT && close.getEnding() != Ending.ENDING_UNKNOWN) {
+                    boolean answered = close.getEnding() != Ending.ENDING_NO_REPLY;
+                    long tookMillis = arrivedWallMillis - charge.getChargedAtMs();
+                    state.contents().planner().onReply(table.slotOf(id), answered, tookMillis);
+                }
             }
         }
     }

@@ -1,60 +1,99 @@
 package org.harbinger.index.probe;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.harbinger.runtime.Cancellable;
+import java.util.function.Predicate;
 import org.harbinger.runtime.Loop;
 
-/** The queries that are waiting for sensors. However many wait for one sensor, they share its one probe. */
+/**
+ * The queries that are waiting for sensors. However many wait for one sensor, they share its one probe. A query looks again only
+ * when all its sensors have answered or its time is up, so only then do their outcomes need an entry. For the group's loop.
+ */
 final class Waiters {
+    /** Kept for the last outcomes to be committed. */
+    private static final long COMMIT_MILLIS = 8;
+
     private static final class Waiter {
-        final CompletableFuture<Void> done = new CompletableFuture<>();
-        int pending;
+        final Set<String> pending;
+        final long deadlineMillis;
+        final Runnable onEnd;
+
+        Waiter(Set<String> ids, long deadlineMillis, Runnable onEnd) {
+            this.pending = new HashSet<>(ids);
+            this.deadlineMillis = deadlineMillis;
+            this.onEnd = onEnd;
+        }
     }
 
     private final Loop loop;
-    private final Runnable onWait;
-    private final Map<String, Set<Waiter>> bySensor = new ConcurrentHashMap<>();
+    private final Map<String, List<Waiter>> bySensor = new HashMap<>();
+    /** Those for whom another beat will come in time. */
+    private final Set<Waiter> listening = new LinkedHashSet<>();
 
-    /** {@code onWait} runs as each wait begins, since its outcomes may be in already. */
-    Waiters(Loop loop, Runnable onWait) {
+    Waiters(Loop loop) {
         this.loop = loop;
-        this.onWait = onWait;
     }
 
-    /** Any thread. */
-    boolean isAwaited(String id) {
-        return bySensor.containsKey(id);
+    /** Runs {@code onEnd} once each of {@code ids} has been {@linkplain #release released}, or at the last beat before the deadline. */
+    void await(Set<String> ids, long deadlineMillis, Runnable onEnd) {
+        Waiter waiter = new Waiter(ids, deadlineMillis, onEnd);
+        ids.forEach(id -> bySensor.computeIfAbsent(id, _ -> new ArrayList<>(2)).add(waiter));
+        listening.add(waiter);
     }
 
-    /** Completes once each of {@code ids} has been {@linkplain #release released}, or the time is up. */
-    CompletableFuture<Void> await(Set<String> ids, long waitMillis) {
-        Waiter waiter = new Waiter();
-        waiter.pending = ids.size();
-        ids.forEach(
-                id -> bySensor.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(waiter));
-        Cancellable timer = loop.schedule(waitMillis * 1_000_000, () -> {
-            ids.forEach(
-                    id -> bySensor.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all));
-            waiter.done.complete(null);
-        });
-        onWait.run();
-        return waiter.done.thenRun(timer::cancel);
+    boolean needsBeats() {
+        return !listening.isEmpty();
+    }
+
+    /**
+     * Call at each beat while that is {@linkplain #needsBeats needed}. Says whether any waiter needs nothing more than an entry with
+     * the outcomes that are {@code heard}.
+     */
+    boolean beat(long nowMillis, Predicate<String> heard) {
+        boolean needsEntry = false;
+        for (Waiter waiter : listening.toArray(Waiter[]::new)) {
+            if (nowMillis + Beat.PERIOD_MILLIS + COMMIT_MILLIS > waiter.deadlineMillis) {
+                stopListening(waiter, nowMillis, heard);
+            }
+            needsEntry = needsEntry
+                    || (!waiter.pending.isEmpty() && waiter.pending.stream().allMatch(heard));
+        }
+        return needsEntry;
+    }
+
+    private void stopListening(Waiter waiter, long nowMillis, Predicate<String> heard) {
+        listening.remove(waiter);
+        giveUp(waiter, heard.negate());
+        if (!waiter.pending.isEmpty()) {
+            loop.schedule(Math.max(0, waiter.deadlineMillis - nowMillis) * 1_000_000, () -> giveUp(waiter, _ -> true));
+        }
+    }
+
+    private void giveUp(Waiter waiter, Predicate<String> which) {
+        for (String id : waiter.pending.stream().filter(which).toList()) {
+            bySensor.computeIfPresent(id, (_, all) -> all.remove(waiter) && all.isEmpty() ? null : all);
+            settle(waiter, id);
+        }
     }
 
     void release(String id) {
-        Set<Waiter> waiters = bySensor.remove(id);
-        if (waiters == null) {
-            return;
+        List<Waiter> waiters = bySensor.remove(id);
+        if (waiters != null) {
+            waiters.forEach(waiter -> settle(waiter, id));
         }
-        for (Waiter waiter : waiters) {
-            if (--waiter.pending == 0) {
-                // Not from inside the entry being applied, which may hold more readings.
-                loop.execute(() -> waiter.done.complete(null));
-            }
+    }
+
+    private void settle(Waiter waiter, String id) {
+        waiter.pending.remove(id);
+        if (waiter.pending.isEmpty()) {
+            listening.remove(waiter);
+            // Not from inside the entry being applied, which may hold more readings.
+            loop.execute(waiter.onEnd);
         }
     }
 }

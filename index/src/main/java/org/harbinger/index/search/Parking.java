@@ -11,9 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.Query;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.index.calls.Batcher;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.probe.Beat;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.AskReadsBatch;
 import org.harbinger.index.search.wire.ReadsReply;
@@ -30,15 +30,16 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class Parking {
-    private static final long BEAT_NANOS = 10_000_000;
+    /** Asks leave this long before the leaders' beat, so as to be in time for it. */
+    private static final long EARLY_NANOS = 5_000_000;
     /** How long one set of reads is waited for before asking again, so that one lost reply stalls nothing. */
     private static final int WAVE_MILLIS = 350;
     /** Kept for the request's way to the leader, and the reply's way back. */
     private static final int REPLY_MILLIS = 10;
+
+    private static final long LEAST_WAIT_NANOS = Beat.PERIOD_NANOS + EARLY_NANOS;
     /** By then every ask in it has ended. The receipt only tells at once of a server that is down. */
     private static final Duration RECEIPT_TIMEOUT = Duration.ofMillis(Query.MAX_WAIT_MILLIS);
-
-    private static final long SWEEP_NANOS = 50_000_000;
 
     /** One query's wish. {@code wake} runs on its loop, with null if the leader could not be asked in time. */
     record Parked(
@@ -79,19 +80,20 @@ final class Parking {
     private final Rpc rpc;
     private final Clock clock;
     private final Loop loop;
-    private final Batcher<Parked> arrivals;
+    private final Beat beat;
 
     // Confined to the loop.
+    private final List<Parked> arrivals = new ArrayList<>();
     private final Map<Long, Ask> byTicket = new LinkedHashMap<>();
     private final Map<Wish, Ask> newestByWish = new HashMap<>();
     private long lastTicket;
-    private boolean sweeping;
+    private boolean turnQueued;
 
     Parking(Host host, Rpc rpc) {
         this.rpc = rpc;
         this.clock = host.clock();
         this.loop = host.networkLoop();
-        this.arrivals = new Batcher<>(loop, BEAT_NANOS, this::ask);
+        this.beat = new Beat(loop, clock, EARLY_NANOS);
         // A random start keeps a reply to the previous process from matching an ask of this one.
         this.lastTicket = host.newRandom().nextLong();
         rpc.register(Service.SENSORS_READ.number(), (_, message) -> {
@@ -100,12 +102,42 @@ final class Parking {
         });
     }
 
+    /** A query that could not be answered before its deadline is woken at once. Its reads are still made, for the next. */
     void park(Parked query) {
-        arrivals.add(query);
+        if (query.deadlineNanos - clock.monotonicNanos() >= LEAST_WAIT_NANOS) {
+            enter(query);
+            return;
+        }
+        query.loop.execute(() -> query.wake.accept(ReadsReply.getDefaultInstance()));
+        enter(new Parked(query.wants, query.leader, query.app, query.deadlineNanos, loop, _ -> {}));
     }
 
-    private void ask(List<Parked> queries) {
+    private void enter(Parked query) {
+        beat.execute(() -> {
+            arrivals.add(query);
+            queueTurn();
+        });
+    }
+
+    private void queueTurn() {
+        if (!turnQueued) {
+            turnQueued = true;
+            beat.executeLast(this::turn);
+        }
+    }
+
+    private void turn() {
+        turnQueued = false;
         long nowNanos = clock.monotonicNanos();
+        endOverdue(nowNanos);
+        ask(arrivals, nowNanos);
+        arrivals.clear();
+        if (!byTicket.isEmpty()) {
+            queueTurn();
+        }
+    }
+
+    private void ask(List<Parked> queries, long nowNanos) {
         Map<String, AskReadsBatch.Builder> byLeader = new LinkedHashMap<>();
         for (Parked query : queries) {
             Wish wish = Wish.of(query);
@@ -125,10 +157,6 @@ final class Parking {
             ask.queries.add(query);
         }
         byLeader.forEach((leader, batch) -> send(leader, batch.build()));
-        if (!sweeping) {
-            sweeping = true;
-            loop.schedule(SWEEP_NANOS, this::sweep);
-        }
     }
 
     private void send(String leader, AskReadsBatch batch) {
@@ -148,16 +176,11 @@ final class Parking {
     }
 
     /** Ends the asks whose reply is lost. */
-    private void sweep() {
-        long nowNanos = clock.monotonicNanos();
+    private void endOverdue(long nowNanos) {
         byTicket.values().stream()
                 .filter(ask -> ask.deadlineNanos - nowNanos <= 0)
                 .toList()
                 .forEach(ask -> end(ask.ticket, null));
-        sweeping = !byTicket.isEmpty();
-        if (sweeping) {
-            loop.schedule(SWEEP_NANOS, this::sweep);
-        }
     }
 
     private void end(long ticket, @Nullable ReadsReply reply) {
