@@ -39,14 +39,6 @@ public final class SharedLog {
     private static final long BACKLOG_BYTES = 128 << 20;
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-    /**
-     * Servers propose on a common beat, so the first record after a pause is soon followed by those of other loops and servers, and it
-     * waits this long for them. Later ones do not wait, so a write that takes several entries waits once.
-     */
-    private static final long GATHER_NANOS = Long.getLong("x.gather", 2_000) * 1_000;
-
-    private static final long PAUSE_NANOS = Duration.ofMillis(10).toNanos();
-
     /** A write that takes longer counts as failed until it ends. No election outlasts such a disk anyway. */
     private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -69,7 +61,6 @@ public final class SharedLog {
     private long lastTicket = RECOVERED;
     private long lastSoleTicket;
     private boolean writing = true;
-    private long idleSinceNanos;
 
     // Guarded by the writer's lock, which appending never waits for.
     private final Object writer = new Object();
@@ -111,20 +102,11 @@ public final class SharedLog {
             queuedBytes.addAndGet(sizeBytes);
             if (!writing) {
                 writing = true;
-                beginWriting();
+                host.diskWriter().execute(this::writeNext);
             }
             lastTicket++;
             lastSoleTicket = soleCopy ? lastTicket : lastSoleTicket;
             return lastTicket;
-        }
-    }
-
-    private void beginWriting() {
-        Runnable write = () -> host.diskWriter().execute(this::writeNext);
-        if (host.clock().monotonicNanos() - idleSinceNanos < PAUSE_NANOS) {
-            write.run();
-        } else {
-            host.networkLoop().schedule(GATHER_NANOS, write);
         }
     }
 
@@ -294,7 +276,6 @@ public final class SharedLog {
             due = List.copyOf(listeners);
             listeners.clear();
             writing = !queue.isEmpty();
-            idleSinceNanos = host.clock().monotonicNanos();
             if (writing) {
                 host.diskWriter().execute(this::writeNext);
             }

@@ -199,7 +199,6 @@ final class Town implements Reads {
             int slot = contacts.get(answered).slot;
 
             double value = silent.test(slot) ? Double.NaN : free[slot] ? 1 : 0;
-            leader.onReply(slot, !Double.isNaN(value), 0);
             leader.onOutcome(slot, value, nowMillis);
             follower.onOutcome(slot, value, nowMillis);
             table.setFlag(slot, SensorTable.CHARGED, false);

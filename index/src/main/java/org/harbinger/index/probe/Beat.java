@@ -12,11 +12,11 @@ import org.harbinger.runtime.Loop;
  * Runs tasks on a loop at the next multiple of 40 ms on the wall clock. Thread-safe.
  *
  * <p>A sensor takes three times that to answer, so what leaders hear and propose can wait for it. All loops of all servers
- * keep the same beat, so a server's entries share a frame to each peer, and one fsync saves them along with its peers'. Clocks
+ * keep the same beat, so one wake-up, frame and fsync serves many contacts. Clocks
  * that disagree cost only that sharing, and at most one more beat for a query that waits.
  */
 public final class Beat implements Executor {
-    static final long PERIOD_MILLIS = Long.getLong("x.beat", 40);
+    static final long PERIOD_MILLIS = 40;
 
     private static final long NANOS_PER_MILLI = 1_000_000;
     public static final long PERIOD_NANOS = PERIOD_MILLIS * NANOS_PER_MILLI;

@@ -69,7 +69,7 @@ final class Settlement {
         reported.clear();
     }
 
-    void closeReported(ShardState state, Report report, long arrivedWallMillis) {
+    void closeReported(ShardState state, Report report) {
         SensorTable table = state.contents().table();
         for (Outcome outcome : report.getOutcomesList()) {
             String id = outcome.getSensor();
@@ -81,13 +81,7 @@ final class Settlement {
                     && charge.getBootId() == report.getBootId()
                     && outcome.getSeq() == table.lastSeq(table.slotOf(id))
                     && reported.add(id)) {
-                Close.Builder close = closeOf(outcome);
-                closes.accept(close);
-                if (close.getEnding() != Ending.ENDING_NOT_SENT && close.getEnding() != Ending.ENDING_UNKNOWN) {
-                    boolean answered = close.getEnding() != Ending.ENDING_NO_REPLY;
-                    long tookMillis = arrivedWallMillis - charge.getChargedAtMs();
-                    state.contents().planner().onReply(table.slotOf(id), answered, tookMillis);
-                }
+                closes.accept(closeOf(outcome));
             }
         }
     }

@@ -44,9 +44,9 @@ class ParkingTest {
         park("first", "s1", "a", 1, 1_000);
         park("like it", "s1", "a", 1.5f, 1_000);
         park("another sensor", "s1", "b", 1, 1_000);
-        pass(30);
+        pass(41);
         park("like it, later", "s1", "a", 1, 1_000);
-        pass(30);
+        pass(41);
         assertThat(requests).hasSize(1);
         assertThat(requests.getFirst().getAsksList()).hasSize(2);
 
@@ -66,7 +66,7 @@ class ParkingTest {
         park("first", "s1", "a", 1, 1_000);
         park("richer", "s1", "a", 3, 1_000);
         park("hastier", "s1", "a", 1, 100);
-        pass(1);
+        pass(41);
 
         assertThat(requests.getFirst().getAsksList())
                 .extracting(AskReads::getLeftMs)
@@ -83,6 +83,31 @@ class ParkingTest {
 
         pass(70);
         assertThat(woken).containsEntry("of the silent", "no reply");
+    }
+
+    @Test
+    void asksLeaveTogetherJustBeforeTheBeatOfTheWallClock() {
+        for (int i = 0; i < 400; i++) {
+            park("query " + i, "s1", "sensor " + i, 1, 1_000);
+            int before = requests.size();
+            pass(1);
+            if (requests.size() > before) {
+                assertThat(host.clock().wallMillis() % 40).isBetween(34L, 37L);
+            }
+        }
+
+        assertThat(requests).hasSizeBetween(9, 11);
+    }
+
+    @Test
+    void aQueryWithNoTimeForABeatIsWokenAtOnceAndItsReadsAreStillAskedFor() {
+        park("hasty", "s1", "a", 1, 30);
+        pass(1);
+        assertThat(woken).isEqualTo(Map.of("hasty", "reply"));
+
+        pass(100);
+        assertThat(requests).hasSize(1);
+        assertThat(woken).isEqualTo(Map.of("hasty", "reply"));
     }
 
     private void park(String name, String leader, String sensor, float value, int waitMillis) {
