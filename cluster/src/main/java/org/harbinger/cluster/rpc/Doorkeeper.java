@@ -168,10 +168,12 @@ public final class Doorkeeper implements Roster {
         if (notice.hasHolder()) {
             own.hear(sender, notice);
         }
-        notice.getFoundList().stream()
-                .map(ServerIdentity::holder)
-                .filter(found -> !found.server().equals(name) && identity.holderOf(found.server()) != null)
-                .forEach(this::prefer);
+        if (isNotice) {
+            notice.getFoundList().stream()
+                    .map(ServerIdentity::holder)
+                    .filter(found -> !found.server().equals(name) && identity.holderOf(found.server()) != null)
+                    .forEach(this::prefer);
+        }
         Holder holder = prefer(sender);
         boolean holds = sender.is(holder);
         if (holds) {
@@ -207,7 +209,12 @@ public final class Doorkeeper implements Roster {
     /** Notes a claim to a name if it beats the one that is known, and gives the winner. */
     private Holder prefer(Holder claim) {
         Holder known = identity.holderOf(claim.server());
-        return claim.equals(known) ? claim : settle(claim, false);
+        // Every frame comes here, and the quick compiler makes slow code of a record's equals.
+        boolean same = known != null
+                && claim.tenure() == known.tenure()
+                && claim.folder() == known.folder()
+                && claim.address().equals(known.address());
+        return same ? claim : settle(claim, false);
     }
 
     private synchronized Holder settle(Holder claim, boolean fromMap) {
