@@ -17,8 +17,9 @@ public final class Misdating {
     /** Whether a server has dated any word later than clocks may differ. It scans the shard only if one may have. */
     public static boolean shows(ShardState state, long nowMillis) {
         long limitMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
-        long boundMillis =
-                Math.max(state.table.outOfServiceBoundMillis(), state.contents.forecaster().lastReadBoundMillis());
+        long boundMillis = Math.max(
+                state.table.outOfServiceBoundMillis(),
+                state.contents.forecaster().lastReadBoundMillis());
         return boundMillis > limitMillis && latestMillis(state) > limitMillis;
     }
 

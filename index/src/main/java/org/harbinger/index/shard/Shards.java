@@ -66,14 +66,17 @@ public final class Shards {
         this.replicas = replicas;
         this.topology = topology;
         this.port = new GatewayPort(host.network());
-        this.beats =
-                host.loops().stream().map(loop -> new Beat(loop, host.clock(), 0)).toList();
+        this.beats = host.loops().stream()
+                .map(loop -> new Beat(loop, host.clock(), 0))
+                .toList();
         this.audit = new ContactAudit(host, clock, rpc, topology);
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, this::beatOf);
-        rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.networkLoop(), beats.getFirst(), this::onLeader));
+        rpc.register(
+                Service.READ_SENSORS.number(),
+                new ReadRequests(rpc, host.networkLoop(), beats.getFirst(), this::onLeader));
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
