@@ -29,7 +29,7 @@ class OutcomesTest {
     }
 
     @Test
-    void aReplyThatNoQueryAwaitsIsCommittedWithinAPlanningPeriod() {
+    void aReplyThatNoQueryAwaitsIsCommittedWithinAPlanningPeriodAndABeat() {
         cluster.settle();
         cluster.replyDelay = Duration.ofSeconds(2);
         for (Sensor dock : docks) {
@@ -37,7 +37,7 @@ class OutcomesTest {
             TestCluster.Transmission probe =
                     cluster.transmissions.get(dock.id()).getLast();
 
-            cluster.sim.runFor(cluster.replyDelay.plusMillis(230).plusNanos(probe.nanos() - cluster.sim.nowNanos()));
+            cluster.sim.runFor(cluster.replyDelay.plusMillis(245).plusNanos(probe.nanos() - cluster.sim.nowNanos()));
 
             assertThat(cluster.await(cluster.registry().charges(dock.id())))
                     .isEqualTo(new Charges(probe.seq(), null, false));
