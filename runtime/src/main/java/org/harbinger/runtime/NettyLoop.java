@@ -5,6 +5,7 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Loop} on a Netty event loop. Tasks added after that has shut down are dropped, as in a dead process. */
 public final class NettyLoop implements Loop {
@@ -12,11 +13,20 @@ public final class NettyLoop implements Loop {
 
     private final EventLoop eventLoop;
     private final BiConsumer<String, Throwable> halt;
+    private final @Nullable Cork cork;
 
     /** Wraps {@code eventLoop}; {@code halt}, usually {@link Host#halt}, gets the exceptions that escape tasks. */
     public NettyLoop(EventLoop eventLoop, BiConsumer<String, Throwable> halt) {
+        this(eventLoop, halt, null);
+    }
+
+    NettyLoop(EventLoop eventLoop, BiConsumer<String, Throwable> halt, @Nullable Cork cork) {
         this.eventLoop = eventLoop;
         this.halt = halt;
+        this.cork = cork;
+        if (cork != null) {
+            cork.join(eventLoop);
+        }
     }
 
     public EventLoop eventLoop() {
@@ -26,7 +36,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         try {
-            eventLoop.execute(guarded(task, halt));
+            eventLoop.execute(wrapped(task));
         } catch (RejectedExecutionException shutDown) {
             // The process is ending.
         }
@@ -35,7 +45,7 @@ public final class NettyLoop implements Loop {
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         try {
-            ScheduledFuture<?> future = eventLoop.schedule(guarded(task, halt), delayNanos, TimeUnit.NANOSECONDS);
+            ScheduledFuture<?> future = eventLoop.schedule(wrapped(task), delayNanos, TimeUnit.NANOSECONDS);
             return () -> future.cancel(false);
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
@@ -57,6 +67,11 @@ public final class NettyLoop implements Loop {
     @Override
     public boolean inLoop() {
         return eventLoop.inEventLoop();
+    }
+
+    private Runnable wrapped(Runnable task) {
+        Cork shared = cork;
+        return guarded(shared == null ? task : () -> shared.run(eventLoop, task), halt);
     }
 
     static Runnable guarded(Runnable task, BiConsumer<String, Throwable> halt) {
