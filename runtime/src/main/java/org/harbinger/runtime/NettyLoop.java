@@ -5,7 +5,6 @@ import io.netty.util.concurrent.ScheduledFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** A {@link Loop} on a Netty event loop. Tasks added after that has shut down are dropped, as in a dead process. */
 public final class NettyLoop implements Loop {
@@ -13,20 +12,11 @@ public final class NettyLoop implements Loop {
 
     private final EventLoop eventLoop;
     private final BiConsumer<String, Throwable> halt;
-    private final @Nullable Cork cork;
 
     /** Wraps {@code eventLoop}; {@code halt}, usually {@link Host#halt}, gets the exceptions that escape tasks. */
     public NettyLoop(EventLoop eventLoop, BiConsumer<String, Throwable> halt) {
-        this(eventLoop, halt, null);
-    }
-
-    NettyLoop(EventLoop eventLoop, BiConsumer<String, Throwable> halt, @Nullable Cork cork) {
         this.eventLoop = eventLoop;
         this.halt = halt;
-        this.cork = cork;
-        if (cork != null) {
-            cork.join(eventLoop);
-        }
     }
 
     public EventLoop eventLoop() {
@@ -36,7 +26,7 @@ public final class NettyLoop implements Loop {
     @Override
     public void execute(Runnable task) {
         try {
-            eventLoop.execute(wrapped(task));
+            eventLoop.execute(guarded(task, halt));
         } catch (RejectedExecutionException shutDown) {
             // The process is ending.
         }
@@ -45,7 +35,7 @@ public final class NettyLoop implements Loop {
     @Override
     public Cancellable schedule(long delayNanos, Runnable task) {
         try {
-            ScheduledFuture<?> future = eventLoop.schedule(wrapped(task), delayNanos, TimeUnit.NANOSECONDS);
+            ScheduledFuture<?> future = eventLoop.schedule(guarded(task, halt), delayNanos, TimeUnit.NANOSECONDS);
             return () -> future.cancel(false);
         } catch (RejectedExecutionException shutDown) {
             return () -> {};
@@ -67,11 +57,6 @@ public final class NettyLoop implements Loop {
     @Override
     public boolean inLoop() {
         return eventLoop.inEventLoop();
-    }
-
-    private Runnable wrapped(Runnable task) {
-        Cork shared = cork;
-        return guarded(shared == null ? task : () -> shared.run(eventLoop, task), halt);
     }
 
     static Runnable guarded(Runnable task, BiConsumer<String, Throwable> halt) {

@@ -59,7 +59,7 @@ public final class RealHost implements Host, Network, Closeable {
     private static final long SHUTDOWN_SECONDS = 2;
     private static final int CORES_PER_NETWORK_LOOP = 4;
     /** Each of these loops has its own wake-ups, frames and fsyncs at every beat, which cost more than its entries. */
-    private static final int CORES_PER_STATE_LOOP = Integer.getInteger("x.cores", 2);
+    private static final int CORES_PER_STATE_LOOP = 2;
 
     private static final long QUERY_REST_NANOS = 1_000_000;
     /** A sensor takes over a hundred milliseconds to answer. */
@@ -89,7 +89,7 @@ public final class RealHost implements Host, Network, Closeable {
         this.disk = disk;
         this.state = disk == null
                 ? startLoops("loop", threads, Thread.NORM_PRIORITY, 0)
-                : startLoops("loop", Math.ceilDiv(threads, CORES_PER_STATE_LOOP), BEHIND_QUERIES, 0, Boolean.getBoolean("x.nocork") ? null : new Cork());
+                : startLoops("loop", Math.ceilDiv(threads, CORES_PER_STATE_LOOP), BEHIND_QUERIES, 0);
         this.queries = disk == null ? state : startLoops("query", threads, Thread.NORM_PRIORITY, QUERY_REST_NANOS);
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
@@ -98,14 +98,10 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     private Loops startLoops(String name, int threads, int priority, long restNanos) {
-        return startLoops(name, threads, priority, restNanos, null);
-    }
-
-    private Loops startLoops(String name, int threads, int priority, long restNanos, @Nullable Cork cork) {
         EventLoopGroup group = NettyTransport.newEventLoops(name, threads, priority, restNanos);
         List<Loop> loops = new ArrayList<>();
         for (EventExecutor executor : group) {
-            NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt, cork);
+            NettyLoop loop = new NettyLoop((EventLoop) executor, this::halt);
             wrappers.put(loop.eventLoop(), loop);
             loops.add(loop);
             loop.execute(() -> {}); // Starts its thread, whose priority could not be above its starter's.
@@ -173,7 +169,7 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public Executor diskWriter() {
-        return task -> Cork.hold(() -> Objects.requireNonNull(disk).execute(NettyLoop.guarded(task, this::halt)));
+        return task -> Objects.requireNonNull(disk).execute(NettyLoop.guarded(task, this::halt));
     }
 
     @Override

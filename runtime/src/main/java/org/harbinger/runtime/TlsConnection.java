@@ -54,7 +54,6 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private final AtomicLong waitingBytes = new AtomicLong();
     private final AtomicLong endpointBytes;
     private final AtomicBoolean drainDue = new AtomicBoolean();
-    private final AtomicBoolean corked = new AtomicBoolean();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final CompletableFuture<Void> established = new CompletableFuture<>();
     private final CompletableFuture<String> misdirected = new CompletableFuture<>();
@@ -152,20 +151,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
             return;
         }
         usedByOtherThreads = true;
-        if (waitingBytes.get() >= BATCH_BYTES) {
-            loop.execute(this::drain);
-        } else if (!Cork.isOn()) {
-            wake();
-        } else if (!corked.getAndSet(true)) {
-            Cork.hold(() -> {
-                corked.set(false);
-                wake();
-            });
-        }
-    }
-
-    private void wake() {
-        if (!waiting.isEmpty() && !drainDue.getAndSet(true)) {
+        if (waitingBytes.get() >= BATCH_BYTES || !drainDue.getAndSet(true)) {
             loop.execute(this::drain);
         }
     }

@@ -18,22 +18,21 @@ import org.harbinger.runtime.Loop;
 
 /** Takes the asks of waiting queries to this server's leaders, and sends back together the replies that are ready. */
 public final class ReadRequests implements Rpc.Handler {
+    private static final long REPLY_GAP_NANOS = 2_000_000;
+
     private record Addressed(String server, ReadsReply reply) {}
 
     private final Rpc rpc;
     private final Beat beat;
     private final Function<AskReads, CompletableFuture<ReadsReply>> leaders;
-    private final List<Loop> loops;
-    /** One for each loop, so that replies leave along with the entries and notices of its leaders. */
-    private final List<Batcher<Addressed>> replies;
+    private final Batcher<Addressed> replies;
 
     /** {@code leaders} fails an ask for a shard that this server does not lead. */
-    public ReadRequests(Rpc rpc, List<Loop> loops, Beat beat, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
+    public ReadRequests(Rpc rpc, Loop loop, Beat beat, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
         this.rpc = rpc;
         this.beat = beat;
         this.leaders = leaders;
-        this.loops = loops;
-        this.replies = loops.stream().map(loop -> new Batcher<>(loop, 0, this::send)).toList();
+        this.replies = new Batcher<>(loop, REPLY_GAP_NANOS, this::send);
     }
 
     @Override
@@ -43,21 +42,12 @@ public final class ReadRequests implements Rpc.Handler {
                 ReadsReply.Builder answer = failure == null
                         ? reply.toBuilder()
                         : ReadsReply.newBuilder().setNotLeading(true);
-                nearestReplies().add(new Addressed(
+                replies.add(new Addressed(
                         fromServer, answer.setTicket(ask.getTicket()).build()));
             });
         }
         // The receipt leaves along with the beat's entries.
         return CompletableFuture.supplyAsync(() -> ByteString.EMPTY, beat);
-    }
-
-    private Batcher<Addressed> nearestReplies() {
-        for (int i = 1; i < loops.size(); i++) {
-            if (loops.get(i).inLoop()) {
-                return replies.get(i);
-            }
-        }
-        return replies.getFirst();
     }
 
     private void send(List<Addressed> ready) {

@@ -74,7 +74,9 @@ public final class Shards {
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
         this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, this::beatOf);
-        rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.loops(), beats.getFirst(), this::onLeader));
+        rpc.register(
+                Service.READ_SENSORS.number(),
+                new ReadRequests(rpc, host.networkLoop(), beats.getFirst(), this::onLeader));
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
