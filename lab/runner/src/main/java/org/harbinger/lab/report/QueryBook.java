@@ -108,7 +108,8 @@ public final class QueryBook {
 
     public Totals totals() {
         double whole = outsideFaults == 0 ? 1 : (double) wholeOutsideFaults / outsideFaults;
-        return new Totals(sent, failed, incomplete, whole, Share.of((double) waited.getTotalCount(), (double) waiting.getTotalCount()));
+        return new Totals(sent, failed, incomplete, whole, Share.of((double) waited.getTotalCount(), (double)
+                waiting.getTotalCount()));
     }
 
     /**
