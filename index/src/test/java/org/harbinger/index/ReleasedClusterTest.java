@@ -93,6 +93,24 @@ class ReleasedClusterTest {
     }
 
     @Test
+    void shouldGrowToFiveCopiesAndThenOutliveTwoOfItsFirstServers() throws IOException {
+        List<Site.Box> boxes = unpack();
+        List<Site.Box> added = List.of(site.add("s4"), site.add("s5"));
+        site.boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(60);
+        assertWhole(site.boxes);
+        assertThat(added.getFirst().status().groups()).allMatch(group -> group.copies() == 5);
+
+        boxes.subList(0, 2).forEach(box -> box.machine.losePower());
+        site.runSeconds(2);
+
+        for (Site.Box box : added) {
+            assertThat(box.search().complete()).isTrue();
+            assertThat(TestCluster.ids(box.search())).hasSize(20);
+        }
+    }
+
+    @Test
     void shouldTakeInADamagedFolderAndAMovedOneAtTheUpgrade() throws IOException {
         List<Site.Box> boxes = unpack();
         boxes.get(1).machine.disk().makeUnreadable("server");
