@@ -9,7 +9,7 @@ On six servers that lose one at a time, 18 of 59 burn seeds forced a recovery. A
 ## The obvious gate loses writes
 
 "Four answers of five include a good disk of every majority" is true of majorities that are complete. It is false of one that a silent leader is still collecting, with an acknowledgement that its giver has forgotten.
-That gate lost the write in 10 of 10 runs of the story in the manual, and passed 100 of 100 random seeds. The story is now a test in `FiveVotersTest`.
+That gate lost the write in 10 of 10 runs of the story in the manual, and passed 100 of 100 random seeds. The story is now a test in `FiveVotersTest`. Its first form passed with the fences taken out, because it waited until a new leader had been elected. It now fails without them.
 
 | Cure | Verdict |
 |---|---|
@@ -90,7 +90,7 @@ A larger cluster has no such gain, and was not measured. Nor was the highest rat
 servers to 9,000. Letting fences fall as early as they may brought four to 41,000, and five to 97,000.
 
 Each of its 13 planted bugs breaks an assertion. Without them, 20 configurations of three to six servers were searched to the end, the largest with 7.6 million states. They cover growth, shrinking, swaps, three terms and two bad disks.
-Most of the large ones ran before the second round was added to the model. The two stories above take 9 and 13 million states to find. With the second round, the search of the first found nothing in five minutes, but did not end.
+Most of the large ones ran before the second round was added to the model. The two stories above take 9 and 13 million states to find. With the second round, the first configuration has no error in all its 31 million states. The search of the second was not finished.
 
 One run seemed to lose a commit when three voters became two. The model had taken the parent of an uncommitted entry for committed, which the code does not. The trace is worth knowing, though: it is exactly why a survey must also satisfy the last committed configuration.
 

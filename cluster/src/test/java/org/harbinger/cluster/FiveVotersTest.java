@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.harbinger.cluster.replica.Gates;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,7 +140,7 @@ class FiveVotersTest {
             cluster.machine("e").disk().restore(old);
             cluster.boot("e");
             // None may win an election yet, or its term alone would stop a.
-            cluster.runUntil(() -> cluster.isSound("e", GROUP));
+            cluster.runUntil(() -> Gates.isOpen(cluster.replica("e", GROUP)));
             links("eb ec ed", false);
             if (othersRestart) {
                 cluster.machine("b").losePower();

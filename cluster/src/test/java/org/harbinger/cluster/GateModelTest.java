@@ -54,7 +54,7 @@ class GateModelTest {
         assertThat(search(parameters + " BUG=" + bug, "-O0")).contains("assertion violated");
     }
 
-    /** These take minutes, and up to 3 GB. Run them after a change to the model: journal/five-voters.md. */
+    /** These take minutes, and up to 5 GB. Run them after a change to the model: journal/five-voters.md. */
     @ParameterizedTest
     @EnabledIfSystemProperty(named = "model.large", matches = "true")
     @ValueSource(
@@ -85,6 +85,7 @@ class GateModelTest {
         String twoBadDisks = "SERVERS=5 RESTARTERS=17 CANDIDATES=4 RESTARTS=2 WIPES=1 SPREAD=16";
 
         assertThat(search(twoBadDisks + " BUG=NO_SECOND_ROUND", "-O2")).contains("assertion violated");
+        assertSafe(search(twoBadDisks, "-O2"));
     }
 
     private static void assertSafe(String report) {
@@ -92,12 +93,12 @@ class GateModelTest {
     }
 
     private String search(String parameters, String optimisation) throws IOException, InterruptedException {
-        Files.copy(MODEL, folder.resolve("gate.pml"));
+        Files.write(folder.resolve("gate.pml"), Files.readAllBytes(MODEL));
         Stream<String> definitions = Stream.of(parameters.split(" ")).map(parameter -> "-D" + parameter);
         run(Stream.of(Stream.of("spin"), definitions, Stream.of("-a", "gate.pml"))
                 .flatMap(words -> words)
                 .toList());
-        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=3000", "-o", "pan", "pan.c"));
+        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=5000", "-o", "pan", "pan.c"));
         return run(List.of(folder.resolve("pan").toString()));
     }
 
