@@ -44,6 +44,13 @@
           </importPaths>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- These tests run on a virtual clock and one thread each, and the later modules wait for them. -->
+          <forkCount>0.375C</forkCount>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
