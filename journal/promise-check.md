@@ -2,8 +2,8 @@
 
 An independent check, by a model that wrote none of the product, holds real processes to a saved list of 78 promises (P1 to P78), taken from the brief and the
 documents of aa481e6. Servers with default settings, the field and the Java client each run in a process of their own, on one machine. Python clients
-record all that they send and get back while servers are killed, paused, cut off, wiped and lost. The list and the driver are kept outside this repository.
-The driver and the checker are in [lab/promises](../lab/promises/README.md).
+record all that they send and get back while servers are killed, paused, cut off, wiped and lost.
+The list, the driver and the checker are in [lab/promises](../lab/promises/README.md).
 
 ## The runs
 
@@ -40,10 +40,17 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 25 | 2c43b72d | 6403 | 3 | Default; **gave up in the second `mix:200`** | 24 | 26% | 185 | 26,777 | 38,242 | P36 (1,185), **P50 (2)**, P54 (1) |
 | 26 | 8d93ad75 | 6405 | 5 | Default | 33 | 24% | 309 | 36,030 | 47,444 | P36 (1,173), **P55 (2)**, P77 (9) |
 | 27 | 8d93ad75 | 6406 | 3 | Default | 30 | 21% | 319 | 33,449 | 37,363 | P36 (814), P52 (146) |
+| 28, [to trace P36](bug-cancel-through-former-gateway.md) | a22198db | 6302 | 3 | `calm:600,storm:1200,storm:1200`, `--load 0.2`, on four cores | 51 | | 2 | | | P36 (1,962 as listed; 7 of the narrower checks) |
+| 29, started by the author of some fixes, as were the next two | 351d1a85 | 8101 | 3 | `each,leases:60,mix:150,recovery,mix:60,restore,mix:100` | 17 | | 178 | | | P36 (597 as listed), P43 (64) |
+| 30 | 51cc9af7 | 8102 | 5 | `each,leases:45,mix:200,recovery,mix:120` | 22 | | 130 | 21,329 | 33,152 | P36 (729 as listed), P43 (156), P52 (62), P75 (1) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
 **Run 22 listed sensors twice during a forced recovery,** in an answer that said it was incomplete. Guarantee 2 says "exactly once".
+**Runs 29 and 30** were the first with tickets and the replaced token, and run 30 with five voters. P43's cases were 401s: a recovery of the map now ends the old token before its command ends, and only then does the driver pass on the new one. All 64 of
+run 29 lay inside that command. The check now allows exactly that, and no longer counts a former gateway's cancel, which the guarantee states ([the review](changed-tests.md)).
+In run 30, five servers that were killed together took 17 s to listen and 16 s more to be whole, where P52 allows 10. Five cold JVMs shared six cores, and `status` took up to 3 s, so lack of CPU is likely but not shown.
+Five voters make it dearer, since each server now opens all 32 groups. P75's one case, a search of 7.2 s, fell in another such restart and was not traced.
 **Run 25 never healed,** so it had no restore and no last reading of the whole registry. It was not run again.
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
