@@ -86,7 +86,8 @@ the districts behind it, could cure that. We did not try it, since it would lear
 A leader tells the shards around a district that has confirmed a move, of any kind. They put 8% of the sensors there up for one read, and fewer each minute.
 
 The first version took every alert. A river's rise is confirmed again at every bend, so bays made over 1,000 sentinel reads a minute in the middle of the storm, for nothing. A district now takes one alert in five minutes, and none if it has just turned itself.
-The test on a cluster found that a shard whose sensors have each been read once has no districts yet, and so ignored every alert.
+The test on a cluster found that a shard whose sensors have each been read once has no districts yet, and so ignored every alert. It then passed by luck, with 7 reads where about 13 were due, and
+failed with 4 after an unrelated change: the first read that an alert bought drew the shard's districts, and they began without the alert. A district's parts now inherit it.
 
 With shards of 2,500, on the fast cut and seed 22, once each:
 

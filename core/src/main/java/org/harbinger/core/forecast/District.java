@@ -39,6 +39,7 @@ final class District implements Districts.Area {
         writeEvidence(copy);
         District part = read(copy.flip());
         part.readEvidence(copy);
+        part.alertedMillis = alertedMillis;
         // Whole metres add up alike in any order.
         long[] sums = new long[centre.length];
         for (int axis = 0; axis < centre.length; axis++) {
