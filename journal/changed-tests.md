@@ -2,7 +2,7 @@
 
 A fault test that is wrong may only be replaced by one as strict, and someone who did not write the change must check that.
 This is that check, for a22198db to 9549e6ad. It was done by reading the changes beside the manual. Nothing was built or run,
-so the mends below are untried. No change was seen to hide lost data or a wrong answer, but some tests now ask less.
+so the mends below were untried. The last section says which have been made since. No change was seen to hide lost data or a wrong answer, but some tests now ask less.
 
 ## Weaker than before
 
@@ -51,3 +51,27 @@ so the mends below are untried. No change was seen to hide lost data or a wrong 
 | `GivenUpWriteTest` | As strict under the rule of tickets. A repeat is now sent, and must carry its first ticket. The burn's `TicketIgnored` shows that a server which saves it is caught. |
 | `DeliveryTest`, `ApiTest` | Stricter. They gain cases. `ApiTest` leaves out `where.KEY`, which OpenAPI no longer lists. |
 | Tests in `lab/replay` | None was changed. |
+
+## Mends made, and mends left
+
+Five mends were made afterwards, in test code alone. Every stricter test passed as first written.
+
+| Test | What it asks now |
+|---|---|
+| `RebuiltDirectoryTest` | Every case runs twice. When the map keeps its majority, the cap of 10,000 tries is back. When the map is forced, the bound is 60 s. |
+| `StalledMapFollowerTest` | The test of revocation also runs on five voters. |
+| `WrongClockAtStartTest` | The test of a stored sample runs after a kill and after a power cut. |
+| `SlowClientTest` | The case of 900 answers is back, unchanged, beside the exact one. |
+| `RandomDisastersTest` | A restore may stay incomplete only if `Traffic` could have added an id between the backup's start and the recovery's end, or the map lost its majority. |
+
+The last mend adds little so far. None of the suite's six seeds reaches that branch. Seeds 6 to 13 reached it once, and both excuses
+held there. The traffic deletes and adds ids all the time, so the first excuse will nearly always hold. The map's majority is judged
+by its members just before the disaster.
+
+These are left:
+
+- `RandomDisastersTest` needs rounds in which no id is added, and a run of each seed on `withThreeCopies`.
+- `shouldGoOnTakingKeysThroughAStallInWhichTheMapDoesNotChange` still runs on three copies. The simulation must first keep
+  connections off the stalled loop.
+- The burn's old seeds need a run with `withReplicas(3, 3)`, and one large seed.
+- The mends for the outside check (P43, and the notes on P36 and P57) were not part of this change.

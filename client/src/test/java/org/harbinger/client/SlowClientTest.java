@@ -137,6 +137,20 @@ class SlowClientTest implements Transport {
     }
 
     @Test
+    void aServerIsNotBlamedForTheTimeInWhichTheThreadReadAnothersAnswers() {
+        serversWakeNanos = 55 * MILLI;
+        for (int i = 0; i < 900; i++) {
+            search(nowNanos, new Tally());
+        }
+        nextSearchNanos = Long.MAX_VALUE;
+        readingNanos = MILLI;
+        offer(2);
+
+        // Reading one server's answers takes five times the patience with another. Only hedges may be added.
+        assertThat(searchesSent).isLessThan(1_000);
+    }
+
+    @Test
     void closingFailsTheSearchesThatAreHeld() {
         List<CompletableFuture<Answer>> searches = new ArrayList<>();
         for (int i = 0; i < 1_000; i++) {

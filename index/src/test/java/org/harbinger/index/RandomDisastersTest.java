@@ -48,6 +48,12 @@ class RandomDisastersTest {
 
     private long backupMark;
 
+    /** Whether the last disaster left the map without a majority, so that the recovery had to force it. */
+    private boolean mapForced;
+
+    /** Whether an id may have been added between the backup's start and the recovery's end. */
+    private boolean addedSinceBackup;
+
     static LongStream seeds() {
         long first = Long.getLong("recoveries.first", 0);
         return LongStream.range(first, first + Long.getLong("recoveries.seeds", 6));
@@ -65,12 +71,14 @@ class RandomDisastersTest {
             for (int round = 0; round < 2; round++) {
                 traffic.demandDocks(random.nextBoolean() ? 20 : 600);
                 awaitHealth();
+                traffic.watchForAdditions();
                 backupMark = cluster.await(cluster.admin().beginBackup());
                 List<BackedUp> backup = cluster.listAll().stream()
                         .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model()))
                         .toList();
                 lose();
                 recover();
+                addedSinceBackup = traffic.mayHaveAdded;
                 bringLostBack();
                 compare();
                 makeWhole(backup);
@@ -130,6 +138,11 @@ class RandomDisastersTest {
             stop(behind);
             wipe(behind);
         }
+        List<String> mapVoters = List.copyOf(map.membersOf(Topology.MAP_GROUP));
+        long mapVotersLeft = mapVoters.stream()
+                .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))
+                .count();
+        mapForced = mapVotersLeft <= mapVoters.size() / 2;
         if (!lost.contains(behind) && !cluster.machine(behind).isUp()) {
             start(behind);
         }
@@ -292,6 +305,9 @@ class RandomDisastersTest {
         Object missing = persist("the restore", () -> startRestore(backup));
         if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
             // An id was registered after the backup began, so the cluster must not say that it is whole.
+            assertThat(addedSinceBackup || mapForced)
+                    .as("an added id or a forced map, without which the backup's mark must cover the loss")
+                    .isTrue();
             assertThat(missing.toString()).contains("Sensors may still be missing");
             compare();
             tell("abandon");

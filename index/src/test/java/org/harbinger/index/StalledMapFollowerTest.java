@@ -81,7 +81,16 @@ class StalledMapFollowerTest {
     @ParameterizedTest
     @ValueSource(strings = {"s0", "s1", "s2", "s3", "s4"})
     void shouldNotLetTheMapsConfirmationHideARevocation(String stalled) {
-        TestCluster busy = TestCluster.withThreeCopies(2, 5);
+        assertRevocationIsNotHidden(TestCluster.withThreeCopies(2, 5), stalled);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1", "s2", "s3", "s4"})
+    void shouldNotLetTheMapsConfirmationHideARevocationAmongFiveVoters(String stalled) {
+        assertRevocationIsNotHidden(new TestCluster(2, 5), stalled);
+    }
+
+    private static void assertRevocationIsNotHidden(TestCluster busy, String stalled) {
         busy.settle();
         busy.await(busy.admin().putKey(new ApiKey("app", "hash", 5)));
         busy.machine(stalled).stallLastLoop(Duration.ofSeconds(8));

@@ -45,6 +45,7 @@ final class Traffic {
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
         private long busyUntilNanos;
+        private boolean lastWriteMayAdd;
         private int widenings;
         private long version;
         private long seq;
@@ -71,6 +72,9 @@ final class Traffic {
 
     /** Whether a write that is acknowledged now may be held only by servers that will be lost. */
     boolean atRisk;
+
+    /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
+    boolean mayHaveAdded;
 
     private final TestCluster cluster;
     private final Random random;
@@ -142,6 +146,11 @@ final class Traffic {
                 .extracting(TestCluster.Transmission::seq)
                 .isSorted()
                 .doesNotHaveDuplicates());
+    }
+
+    void watchForAdditions() {
+        mayHaveAdded =
+                known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
     }
 
     boolean isWritten(Known one) {
@@ -217,6 +226,8 @@ final class Traffic {
                 cluster.sim.nowNanos() + Duration.ofMillis(WRITE_MILLIS).toNanos();
         Optional<Sensor> next = Optional.of(somewhere(one)).filter(_ -> random.nextInt(4) > 0);
         boolean beganAtRisk = atRisk;
+        one.lastWriteMayAdd = next.isPresent() && one.allowed.contains(Optional.empty());
+        mayHaveAdded |= one.lastWriteMayAdd;
         one.allow(next);
         if (next.isEmpty()) {
             one.allow(one.restorable);
