@@ -87,7 +87,7 @@ class RecoverCommandTest {
     private String against(String... replies) throws IOException {
         List<String> left = new CopyOnWriteArrayList<>(replies);
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> answer(exchange, left.removeFirst()));
+        server.createContext("/", exchange -> answer(exchange, left));
         server.start();
         try {
             return run(0, "http://127.0.0.1:" + server.getAddress().getPort(), "old");
@@ -96,7 +96,9 @@ class RecoverCommandTest {
         }
     }
 
-    private void answer(HttpExchange exchange, String reply) throws IOException {
+    /** A client that waits long for a reply checks the server's health, which must not use up the script. */
+    private void answer(HttpExchange exchange, List<String> script) throws IOException {
+        String reply = exchange.getRequestURI().getPath().startsWith("/v1/") ? script.removeFirst() : "200 {}";
         String token = Json.MAPPER
                 .readTree(exchange.getRequestBody().readAllBytes())
                 .path("new_token")
