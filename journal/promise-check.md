@@ -43,6 +43,7 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 28, [to trace P36](bug-cancel-through-former-gateway.md) | a22198db | 6302 | 3 | `calm:600,storm:1200,storm:1200`, `--load 0.2`, on four cores | 51 | | 2 | | | P36 (1,962 as listed; 7 of the narrower checks) |
 | 29, started by the author of some fixes, as were the next two | 351d1a85 | 8101 | 3 | `each,leases:60,mix:150,recovery,mix:60,restore,mix:100` | 17 | | 178 | | | P36 (597 as listed), P43 (64) |
 | 30 | 51cc9af7 | 8102 | 5 | `each,leases:45,mix:200,recovery,mix:120` | 22 | | 130 | 21,329 | 33,152 | P36 (729 as listed), P43 (156), P52 (62), P75 (1) |
+| 31 | 4d14ec24 | 8103 | 5 | `each,leases:45,mix:150,recovery,mix:60,restore`, `--races`, on eight cores | 23 | | 115 | 19,911 | 44,616 | P18 (1), P36 (1) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -51,6 +52,9 @@ Every other run had the same requests and did not show it, so a clean run proves
 run 29 lay inside that command. The check now allows exactly that, and no longer counts a former gateway's cancel, which the guarantee states ([the review](changed-tests.md)).
 In run 30, five servers that were killed together took 17 s to listen and 16 s more to be whole, where P52 allows 10. Five cold JVMs shared six cores, and `status` took up to 3 s, so lack of CPU is likely but not shown.
 Five voters make it dearer, since each server now opens all 32 groups. P75's one case, a search of 7.2 s, fell in another such restart and was not traced.
+**Run 31** had the second round of the survey, and 630 held writes, all refused. One row of 3.5 million was rejected with a printed probability of 0.1. Printing adds 0.0003 of a ten-thousandth before it rounds down, so the last few floats under a
+threshold would print as the threshold; 0.2.0 has the same line. It is not fixed. P36's one case is a second cancel 260 s after the first, like those [already traced](bug-cancel-through-former-gateway.md), but was not traced itself.
+P52 had no cases. One spell of mixed faults took 75 s to heal, of the 90 allowed, which was not traced either.
 **Run 25 never healed,** so it had no restore and no last reading of the whole registry. It was not run again.
 
 Run 13 is a short one on the fixes that came after run 12, to arms, recovery, clocks and import among others. It is too short to clear them.
