@@ -64,8 +64,10 @@ That could also happen after a change of leader. `DateWatch` now counts inherite
 
 **Left.** A clock that is set back across a reboot, or on a system other than Linux. `MisdatedEvidenceTest.shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAReboot` is expected to fail.
 
-**The cost is a bug of its own (open).** Burn seed 10000016 fails its check of labels since this fix. A lone server boots 317 s ahead; its clock is put right, and it is restarted. It carries the wrong time on, so older
+**The cost was a bug of its own.** Burn seed 10000016 failed its check of labels after this fix. A lone server boots 317 s ahead; its clock is put right, and it is restarted. It carries the wrong time on, so older
 readings look 317 s too old for up to 15 minutes, and their sensors turn unchecked early. No age is too young. The burn takes a restart under a right clock to end a wrong time, and was left as it is.
-The option to try is the table's first, for a server with nobody to ask: take the wall clock at once, and drop the dates. `shouldNotOverstateAnAgeOnceAClockThatWasAheadIsPutRight` is expected to fail.
+A clock that was put right and one that was set back leave the same record, so any age is wrong in one of the two cases. A server with nobody to ask now takes the table's first option:
+it goes by the wall clock at once, and drops the dates. That is also what a step back costs it while it runs. The seed passes again. The tests that asked a lone server for true ages now ask three servers,
+and a lone one must give no age. Three servers that all booted ahead alike still carry the wrong time for 15 minutes, which only makes ages too old.
 
 **Tests.** `ClockAcrossRestartTest`, and the former expected failure. The older tests of a start with a clock that is behind now reboot the machine, since they would otherwise pass for this reason alone. So does the burn, half of the time.

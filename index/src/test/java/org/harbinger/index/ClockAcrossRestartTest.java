@@ -8,15 +8,14 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers stop on machines that stay up, and their wall clocks are set meanwhile. */
 class ClockAcrossRestartTest {
     @ParameterizedTest
-    @CsvSource({"1, 7", "1, 60", "1, 86400", "3, 60"})
-    void shouldKeepAgesTrueWhenEveryClockIsSetBack(int servers, int backSeconds) {
-        TestCluster cluster = withOneReading(servers);
+    @ValueSource(ints = {7, 60, 86400})
+    void shouldKeepAgesTrueWhenEveryClockIsSetBack(int backSeconds) {
+        TestCluster cluster = withOneReading(3);
 
         restart(cluster, 120, -backSeconds);
 
@@ -26,7 +25,7 @@ class ClockAcrossRestartTest {
     /** Each process carries on the time of the last, and not its own wall clock's. */
     @Test
     void shouldKeepThemThroughASecondRestart() {
-        TestCluster cluster = withOneReading(1);
+        TestCluster cluster = withOneReading(3);
         restart(cluster, 120, -60);
         cluster.runSeconds(60);
 
@@ -35,9 +34,10 @@ class ClockAcrossRestartTest {
         assertThat(age(cluster)).isBetween(218, 225);
     }
 
-    @Test
-    void shouldTakeTheWallClocksTimeInTheEndAndDropTheDatesThatThisSpoils() {
-        TestCluster cluster = withOneReading(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void shouldTakeTheWallClocksTimeInTheEndAndDropTheDatesThatThisSpoils(int servers) {
+        TestCluster cluster = withOneReading(servers);
         restart(cluster, 120, -60);
 
         cluster.runSeconds(16 * 60);
@@ -48,10 +48,19 @@ class ClockAcrossRestartTest {
         assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {7, 60, 86400})
+    void shouldGiveNoAgeWhenALoneServersClockIsSetBack(int backSeconds) {
+        TestCluster cluster = withOneReading(1);
+
+        restart(cluster, 120, -backSeconds);
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+
+        restart(cluster, 0, 0);
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "a clock that is put right looks like one that is set back",
-            withExceptions = AssertionError.class)
     void shouldNotOverstateAnAgeOnceAClockThatWasAheadIsPutRight() {
         TestCluster cluster = withOneReading(1);
         restart(cluster, 0, 300);

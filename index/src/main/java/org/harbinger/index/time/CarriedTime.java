@@ -30,6 +30,8 @@ final class CarriedTime {
     /** The time's lead over the monotonic clock, when it was last saved. */
     private long lastLeadMillis = Long.MIN_VALUE;
 
+    private boolean foundStepBack;
+
     /** Moves {@code own} ahead to the earliest that the last process's time can have reached. Blocks. */
     CarriedTime(Host host, SteadyClock own) {
         this.host = host;
@@ -39,15 +41,18 @@ final class CarriedTime {
                                 .ifPresent(passed -> catchUp(own, last.wallMillis() + passed - passed / DRIFT_PARTS))));
     }
 
-    private static void catchUp(SteadyClock own, long reachedMillis) {
+    private void catchUp(SteadyClock own, long reachedMillis) {
         long behindMillis = reachedMillis - own.wallMillis();
         if (behindMillis >= Agreement.APART_MILLIS) {
-            LOG.warn(
-                    "The wall clock has been set back by {} s since this server last ran. The server keeps its former time"
-                            + " for 15 minutes, or until others confirm the new one.",
-                    behindMillis / 1000);
+            LOG.warn("The wall clock has been set back by {} s since this server last ran.", behindMillis / 1000);
             own.advance(behindMillis);
+            foundStepBack = true;
         }
+    }
+
+    /** Whether the wall clock was behind the last process's time at the start. */
+    boolean foundStepBack() {
+        return foundStepBack;
     }
 
     /** Saves the time if that is due. Call it often, with the time's lead over the monotonic clock. */

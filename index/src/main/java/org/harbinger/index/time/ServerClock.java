@@ -224,7 +224,11 @@ public final class ServerClock implements Clock {
         if (doubtedMillis > 0 && gainMillis >= Agreement.APART_MILLIS) {
             countSuspend(others, wall, gainMillis);
         }
-        boolean takesWall = !Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall);
+        // A clock that was put right looks like one that was set back, and a lone server has nobody to ask which it
+        // was.
+        boolean setBackAlone = !compared && carried.foundStepBack() && heard.asked() == 0;
+        boolean takesWall =
+                setBackAlone || (!Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall));
         if (takesWall) {
             steady.step();
         }
@@ -234,7 +238,8 @@ public final class ServerClock implements Clock {
         Choice time = others.choose(own, leapt ? new Choice(own, false) : known.time);
         boolean ownStands = Agreement.isNear(own, time.lead());
         boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
-        if (doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS && !others.hasWitness(lostTracks)) {
+        boolean steppedBack = doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS;
+        if (setBackAlone || (steppedBack && !others.hasWitness(lostTracks))) {
             lostTrackNanos = OptionalLong.of(system.monotonicNanos());
             lostTracks = Math.max(lostTracks + 1, heard.mostLostTracks());
         } else {
