@@ -40,6 +40,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <!-- Off: checks that forbid what this design does on purpose (futures as callbacks, columns in records, enum bytes). -->
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF</errorprone>
+    <tests.heap>1500m</tests.heap>
+    <tests.concurrent>false</tests.concurrent>
   </properties>
 
   <dependencyManagement>
@@ -189,13 +191,16 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>-Xmx1500m -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>-Xmx${tests.heap} -XX:+UseParallelGC --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <!-- One test JVM for each eight cores, and at least one. -->
             <forkCount>0.125C</forkCount>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <!-- So that a test that waits for ever fails, and the build ends. -->
               <junit.jupiter.execution.timeout.default>15m</junit.jupiter.execution.timeout.default>
+              <!-- The cases of a class marked @Execution(CONCURRENT) get a thread for each four cores. -->
+              <junit.jupiter.execution.parallel.enabled>${tests.concurrent}</junit.jupiter.execution.parallel.enabled>
+              <junit.jupiter.execution.parallel.config.dynamic.factor>0.25</junit.jupiter.execution.parallel.config.dynamic.factor>
             </systemPropertyVariables>
           </configuration>
         </plugin>

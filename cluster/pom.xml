@@ -9,6 +9,10 @@
   <artifactId>harbinger-cluster</artifactId>
   <description>Many Raft groups on shared threads, connections and fsyncs</description>
 
+  <properties>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>

@@ -48,7 +48,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- These tests run on a virtual clock and one thread each, and the later modules wait for them. -->
-          <forkCount>0.375C</forkCount>
+          <forkCount>0.625C</forkCount>
         </configuration>
       </plugin>
     </plugins>

@@ -10,6 +10,11 @@
   <artifactId>harbinger-lab</artifactId>
   <description>Load, promise checks, scores, baselines and replays</description>
 
+  <properties>
+    <tests.heap>4g</tests.heap>
+    <tests.concurrent>true</tests.concurrent>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>

@@ -11,11 +11,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Has Spin search every state of {@code gate.pml}, which explains the parameters. Sets of servers are bit masks. */
+@Execution(ExecutionMode.CONCURRENT)
 class GateModelTest {
     private static final Path MODEL = Path.of("src/test/spin/gate.pml");
 
