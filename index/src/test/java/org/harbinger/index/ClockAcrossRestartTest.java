@@ -22,6 +22,19 @@ class ClockAcrossRestartTest {
         assertThat(age(cluster)).isBetween(138, 145);
     }
 
+    @Test
+    void shouldNotLetSmallStepsAddUp() {
+        TestCluster steady = withOneReading(3);
+        TestCluster stepped = withOneReading(3);
+
+        for (int i = 0; i < 10; i++) {
+            restart(steady, 0, 0);
+            restart(stepped, 0, -1);
+        }
+
+        assertThat(age(stepped)).isBetween(age(steady) - 2, age(steady) + 2);
+    }
+
     /** Each process carries on the time of the last, and not its own wall clock's. */
     @Test
     void shouldKeepThemThroughASecondRestart() {

@@ -43,9 +43,10 @@ final class CarriedTime {
 
     private void catchUp(SteadyClock own, long reachedMillis) {
         long behindMillis = reachedMillis - own.wallMillis();
+        // Even small steps are made up, since they add up over restarts.
+        own.advance(Math.max(0, behindMillis));
         if (behindMillis >= Agreement.APART_MILLIS) {
             LOG.warn("The wall clock has been set back by {} s since this server last ran.", behindMillis / 1000);
-            own.advance(behindMillis);
             foundStepBack = true;
         }
     }
