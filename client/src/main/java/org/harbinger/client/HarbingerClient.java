@@ -161,14 +161,17 @@ public final class HarbingerClient implements AutoCloseable {
         }
 
         private static URI parseUrl(String url) {
-            if (url.matches("https?://[^/?#@]*_[^/?#@]*/?")) {
+            if (url.matches("https?://[^/?#@]*_[^/?#@]*(/.*)?")) {
                 throw new IllegalArgumentException(
                         "'" + url + "' has an underscore in its host; use the server's address, or a name without one");
             }
-            if (!url.matches("https?://[^/?#@]+/?") || URI.create(url).getHost() == null) {
+            if (!url.matches("https?://[^/?#@]+(/[^?#]*)?") || URI.create(url).getHost() == null) {
                 throw new IllegalArgumentException("'" + url + "' is not a URL such as http://127.0.0.1:8080");
             }
-            return URI.create(url);
+            if (url.matches(".*[^/]/v1/?")) {
+                throw new IllegalArgumentException("'" + url + "' should end before /v1, which the client adds");
+            }
+            return URI.create(url.replaceFirst("/$", ""));
         }
 
         /** {@link Format#PACKED}, the default, {@link Format#JSON}, or {@link Format#BINARY} for unrounded numbers. */

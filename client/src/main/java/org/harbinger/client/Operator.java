@@ -237,7 +237,9 @@ public final class Operator {
     /** A line that a later write has overtaken may have been saved before that, by a try that was never answered. */
     private CompletableFuture<BulkReport> bulk(String target, byte[] lines) {
         Tries tries = new Tries();
-        return linked(send("POST", target, lines, Map.of(), BulkReport.class, tries), report -> {
+        CompletableFuture<BulkReport> call =
+                begin("POST", target, Map.of(), BulkReport.class, tries, sender -> SplitBatches.send(lines, sender));
+        return linked(call, report -> {
             for (BulkReport.RefusedLine line : report.refused()) {
                 if (tries.anyUnanswered() && TicketQueue.HEADER.equalsIgnoreCase(line.parameter())) {
                     throw new Refusal(Refusal.Code.CONFLICT, line.parameter(), line.detail()).inDoubt();
@@ -249,39 +251,54 @@ public final class Operator {
 
     private <T> CompletableFuture<T> send(
             String method, String target, byte[] body, Map<String, String> condition, Class<T> replyType, Tries tries) {
+        return begin(method, target, condition, replyType, tries, sender -> sender.apply(body));
+    }
+
+    /** Takes a ticket if the call needs one. Then {@code exchange} sends one body or more, each with that ticket. */
+    private <T> CompletableFuture<T> begin(
+            String method,
+            String target,
+            Map<String, String> condition,
+            Class<T> replyType,
+            Tries tries,
+            Function<Function<byte[], CompletableFuture<T>>, CompletableFuture<T>> exchange) {
         boolean writes = !method.equals("GET") && !isOnlyALook(target);
         CompletableFuture<T> outcome = new CompletableFuture<>();
         CompletableFuture<Map<String, String>> ticketed =
                 writes && ORDERED.matcher(target).lookingAt()
-                        ? tickets.take(outcome).thenApply(ticket -> {
-                            Map<String, String> all = new TreeMap<>(headers);
-                            all.putAll(condition);
-                            all.put(TicketQueue.HEADER, ticket);
-                            return all;
-                        })
+                        ? tickets.take(outcome).thenApply(ticket -> headersWith(ticket, condition))
                         : CompletableFuture.completedFuture(headers);
-        ticketed.thenCompose(all -> lanes.get()
-                        .callUntilGivenUp(
-                                outcome,
-                                new ApiRequest<>(
-                                        writes ? ApiRequest.Kind.WRITE : ApiRequest.Kind.READ,
-                                        waitMillis -> {
-                                            if (outcome.isDone()) {
-                                                throw new Refusal(Refusal.Code.UNAVAILABLE, "the call was given up");
-                                            }
-                                            return new Line.Message(method, target, all, body);
-                                        },
-                                        target.equals(RECOVERIES)
-                                                ? RECOVERY_WAIT_NANOS
-                                                : WAIT_NANOS + uploadNanos(body),
-                                        (reply, server, sentNanos) ->
-                                                Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
-                                        reply -> true,
-                                        null,
-                                        writes ? tries : null)))
+        ticketed.thenCompose(all -> exchange.apply(body -> transmit(
+                        new Line.Message(method, target, all, body), replyType, writes ? tries : null, outcome)))
                 .handle((reply, failure) ->
                         failure == null ? outcome.complete(reply) : outcome.completeExceptionally(failure));
         return outcome;
+    }
+
+    private Map<String, String> headersWith(String ticket, Map<String, String> condition) {
+        Map<String, String> all = new TreeMap<>(headers);
+        all.putAll(condition);
+        all.put(TicketQueue.HEADER, ticket);
+        return all;
+    }
+
+    /** Keeps trying until {@code outcome} is done. Only a write has {@code tries}. */
+    private <T> CompletableFuture<T> transmit(
+            Line.Message message, Class<T> replyType, @Nullable Tries tries, CompletableFuture<T> outcome) {
+        ApiRequest<T> request = new ApiRequest<>(
+                tries == null ? ApiRequest.Kind.READ : ApiRequest.Kind.WRITE,
+                waitMillis -> {
+                    if (outcome.isDone()) {
+                        throw new Refusal(Refusal.Code.UNAVAILABLE, "the call was given up");
+                    }
+                    return message;
+                },
+                message.target().equals(RECOVERIES) ? RECOVERY_WAIT_NANOS : WAIT_NANOS + uploadNanos(message.body()),
+                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), replyType),
+                reply -> true,
+                null,
+                tries);
+        return lanes.get().callUntilGivenUp(outcome, request);
     }
 
     private static <T, R> CompletableFuture<R> linked(CompletableFuture<T> call, Function<T, R> read) {

@@ -38,6 +38,10 @@ public final class Pusher {
 
     /** The same, for readings that are JSON Lines already. */
     public CompletableFuture<BulkReport> pushLines(byte[] jsonLines) {
+        return SplitBatches.send(jsonLines, this::send);
+    }
+
+    private CompletableFuture<BulkReport> send(byte[] jsonLines) {
         ApiRequest<BulkReport> request = new ApiRequest<>(
                 ApiRequest.Kind.READ,
                 waitMillis -> new Line.Message("POST", PushLines.PATH, headers, jsonLines),

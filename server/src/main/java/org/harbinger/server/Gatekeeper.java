@@ -48,7 +48,7 @@ final class Gatekeeper implements HttpFront.Guard {
         if (map.operatorTokenHash().isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet");
         }
-        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+        String authorization = bearer(headers);
         String secret = headers.get(API_KEY);
         // The operator's own routes stay open for finding the cause. Their writes are judged again as they commit.
         if (stalled && !access.isOperatorOnly() && (secret != null || authorization != null)) {
@@ -63,15 +63,27 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         if (secret == null && !origins.admit(headers, map.servers())) {
             throw unauthorized(
-                    API_KEY, "pages of this site need a key, unless the operator names the site in --allow-origin");
+                    API_KEY,
+                    "pages of this site need a key, unless the operator names the site in --allow-origin"
+                            + " and any proxy passes on the browser's Host header");
         }
         return checkApp(map, secret);
+    }
+
+    /** Any other scheme is the login of a proxy, which passes it on. */
+    private static @Nullable String bearer(HttpHeaders headers) {
+        String authorization = headers.get(HttpHeaderNames.AUTHORIZATION);
+        return authorization != null && isBearer(authorization) ? authorization : null;
+    }
+
+    private static boolean isBearer(String authorization) {
+        return authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
     }
 
     /** Judges a push again, and gives the gateway that it is limited to. That is empty for the operator. */
     String pushGateway(HttpHeaders headers) {
         check(Route.Access.PUSHER, headers);
-        return headers.contains(HttpHeaderNames.AUTHORIZATION)
+        return bearer(headers) != null
                 ? ""
                 : pushKey(node.topology(), headers.get(API_KEY)).pushGateway();
     }
@@ -100,7 +112,7 @@ final class Gatekeeper implements HttpFront.Guard {
 
     /** Refuses an {@code Authorization} header unless it holds the token with that hash, or another that {@code access} allows. */
     void checkOperator(Route.Access access, String expected, @Nullable String authorization) {
-        if (authorization == null || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+        if (authorization == null || !isBearer(authorization)) {
             throw unauthorized("Authorization", "this needs the operator's token, as 'Authorization: Bearer TOKEN'");
         }
         // Hashes are compared, so the time taken says nothing of the token.

@@ -35,6 +35,11 @@ record Dialer(
                 .connect(server.getHost(), port);
     }
 
+    /** A proxy may serve the cluster under a path. */
+    String target(Line.Message message) {
+        return server.getRawPath() + message.target();
+    }
+
     /** A timer, unlike a queued task, runs after the loop has looked at its sockets. */
     void afterSockets(Runnable task) {
         loop.schedule(task, 0, TimeUnit.NANOSECONDS);

@@ -56,7 +56,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1,
                 HttpMethod.valueOf(message.method()),
-                message.target(),
+                dialer.target(message),
                 Unpooled.wrappedBuffer(message.body()));
         request.headers().set(HttpHeaderNames.HOST, dialer.server().getRawAuthority());
         message.headers().forEach(request.headers()::set);

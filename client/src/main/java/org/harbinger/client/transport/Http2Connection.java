@@ -237,7 +237,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
                     .method(message.method())
                     .scheme(dialer.server().getScheme())
                     .authority(dialer.server().getRawAuthority())
-                    .path(message.target());
+                    .path(dialer.target(message));
             message.headers().forEach(headers::add);
             codec.encoder()
                     .writeHeaders(writer, id, headers, 0, true, writer.newPromise())

@@ -19,7 +19,8 @@ final class Router {
         Route routeFor(HttpMethod method) {
             HttpMethod wanted = method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method;
             for (Route route : routes) {
-                if (route.method().equals(wanted)) {
+                // HAProxy checks health with OPTIONS, unless it is told otherwise.
+                if (route.method().equals(wanted) || (method.equals(HttpMethod.OPTIONS) && route.isHealthCheck())) {
                     return route;
                 }
             }

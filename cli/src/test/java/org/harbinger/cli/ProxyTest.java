@@ -1,0 +1,247 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.ports.Ports;
+import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.Json;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A server behind a real nginx or HAProxy: with the recipes in deploy/, and with each proxy's own defaults. */
+@Timeout(300)
+class ProxyTest {
+    private static final String SEARCH = "/v1/search?kind=bike-dock&gte=5&wait_ms=0&limit=2";
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    Path folder;
+
+    private OneServer server;
+    private String address;
+    private Process proxy;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = new OneServer(folder.resolve("cluster"));
+        address = Ports.freeAddress();
+        server.operator
+                .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, true)))
+                .join();
+        server.operator.putSensors(docks(3), false).join();
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        http.shutdownNow();
+        if (proxy != null) {
+            proxy.destroy();
+            proxy.waitFor();
+        }
+        server.close();
+    }
+
+    @Test
+    void theNginxRecipeServesPagesAndCommandsUnderItsPath() throws Exception {
+        nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
+
+        try (var client = HarbingerClient.to("http://" + address + "/sensors/").build()) {
+            assertThat(client.operator(server.token).deleteSensor("d0").join()).isTrue();
+        }
+    }
+
+    @Test
+    void theHaproxyRecipePassesOverDeadServers() throws Exception {
+        haproxy(recipe("haproxy.cfg").replace("bind :80", "bind " + address));
+
+        for (int i = 0; i < 6; i++) {
+            assertThat(get(SEARCH).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aHealthCheckByOptionsGetsTheStatusOfAGet() throws Exception {
+        assertThat(ask("OPTIONS", server.url + "/readyz").statusCode()).isEqualTo(200);
+        assertThat(ask("OPTIONS", server.url + "/readyz?caught_up=perhaps").statusCode())
+                .isEqualTo(400);
+    }
+
+    @Test
+    void aBatchOverTheProxysLimitHasTheResultOfAWholeOne() throws Exception {
+        stockNginx("client_max_body_size 16k;");
+        List<Sensor> batch = new ArrayList<>(docks(1_000));
+        batch.set(700, Sensor.of("stray", "bike-dock", "no-such-gateway", 50, 1));
+        batch.add(Sensor.of("d5", "bike-dock", "g", 52, 1));
+        BulkReport whole = server.operator.putSensors(batch, true).join();
+
+        try (var client = HarbingerClient.to("http://" + address).build()) {
+            assertThat(client.operator(server.token).putSensors(batch, false).join())
+                    .isEqualTo(whole);
+        }
+
+        assertThat(whole.refused()).extracting(BulkReport.RefusedLine::line).contains(701);
+        assertThat(registered(1_000)).hasSize(999);
+    }
+
+    @Test
+    void aRestorePassesTheProxysLimit() throws Exception {
+        stockNginx("client_max_body_size 16k;");
+        server.operator.putSensors(docks(1_000), false).join();
+        String backup = folder.resolve("backup").toString();
+        command("backup", backup);
+        List.of("d1", "d998").forEach(id -> server.operator.deleteSensor(id).join());
+
+        command("restore", backup);
+
+        assertThat(registered(1_000)).hasSize(1_000);
+    }
+
+    @Test
+    void aProxysOwnLoginIsNotTakenForTheOperatorsToken() throws Exception {
+        String[] login = {"Authorization", "Basic c3RhZmY6bGV0bWVpbg=="};
+
+        assertThat(ask("GET", server.url + SEARCH, login).statusCode()).isEqualTo(200);
+        assertThat(ask("GET", server.url + "/v1/keys", login).statusCode()).isEqualTo(401);
+        assertThat(ask("POST", server.url + "/v1/readings", login).statusCode()).isEqualTo(401);
+    }
+
+    @Test
+    void aProxysLoginDoesNotWidenAPushKey() throws Exception {
+        server.operator
+                .putGateways(List.of(new Gateway("other", Ports.freeAddress(), 5, true)))
+                .join();
+        String key = server.operator
+                .call("PUT", "/v1/keys/k", Map.of("push", "other"))
+                .join()
+                .path("secret")
+                .asString();
+        HttpRequest push = HttpRequest.newBuilder(URI.create(server.url + "/v1/readings"))
+                .headers("Authorization", "Basic c3RhZmY6bGV0bWVpbg==", "X-Api-Key", key)
+                .POST(HttpRequest.BodyPublishers.ofString(
+                        "{\"id\":\"d0\",\"value\":1,\"taken_at\":\"" + Instant.now() + "\"}"))
+                .build();
+
+        String report = http.send(push, HttpResponse.BodyHandlers.ofString()).body();
+
+        assertThat(Json.MAPPER.readValue(report, BulkReport.class).refused()).hasSize(1);
+    }
+
+    @Test
+    void theMapsRefusalNamesTheHostHeaderThatTheProxyReplaced() throws Exception {
+        stockNginx("proxy_set_header Host harbinger;");
+
+        HttpResponse<String> reply = get("/v1/overview", "Sec-Fetch-Site", "same-origin");
+
+        assertThat(reply.statusCode()).isEqualTo(401);
+        assertThat(reply.body()).contains("Host header");
+    }
+
+    private static List<Sensor> docks(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(n -> Sensor.of("d" + n, "bike-dock", "g", 50 + n * 1e-4, 1))
+                .toList();
+    }
+
+    private List<?> registered(int docks) {
+        return server.operator
+                .sensors(docks(docks).stream().map(Sensor::id).toList(), false)
+                .join();
+    }
+
+    /** The first two of its servers are down. */
+    private String recipe(String name) throws IOException {
+        return Files.readString(Path.of("../deploy", name))
+                .replace("index1.example.org:8080", Ports.freeAddress())
+                .replace("index2.example.org:8080", Ports.freeAddress())
+                .replace("index3.example.org:8080", URI.create(server.url).getAuthority());
+    }
+
+    private void stockNginx(String setting) throws Exception {
+        nginx("server { listen %s; %s location / { proxy_pass %s; } }".formatted(address, setting, server.url));
+    }
+
+    private void nginx(String site) throws Exception {
+        String ownFolders = Stream.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")
+                .map(use -> use + "_temp_path " + use + ";")
+                .collect(Collectors.joining());
+        Path file = Files.writeString(
+                folder.resolve("nginx.conf"),
+                "daemon off; master_process off; pid pid; events {} http { access_log off; %s\n%s }"
+                        .formatted(ownFolders, site));
+        start("nginx", "-e", "stderr", "-p", folder.toString(), "-c", file.toString());
+    }
+
+    private void haproxy(String configuration) throws Exception {
+        start(
+                "haproxy",
+                "-db",
+                "-f",
+                Files.writeString(folder.resolve("haproxy.cfg"), configuration).toString());
+        // Until its first checks have ended, it may use up its tries on the dead servers.
+        while (Files.readString(folder.resolve("proxy.log")).split("is DOWN", -1).length < 3) {
+            Thread.sleep(50);
+        }
+    }
+
+    private void start(String... command) throws Exception {
+        Path log = folder.resolve("proxy.log");
+        proxy = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        while (true) {
+            try {
+                get("/");
+                return;
+            } catch (ConnectException notYet) {
+                assertThat(proxy.isAlive()).as(Files.readString(log)).isTrue();
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    private void command(String... arguments) throws Exception {
+        Map<String, String> environment = Map.of("HARBINGER_URL", "http://" + address, "HARBINGER_TOKEN", server.token);
+        Path log = folder.resolve("command.log");
+        Process process = Launched.builder(Main.class, environment, arguments)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+        assertThat(process.waitFor()).as(Files.readString(log)).isZero();
+    }
+
+    private HttpResponse<String> get(String target, String... headers) throws Exception {
+        return ask("GET", "http://" + address + target, headers);
+    }
+
+    private HttpResponse<String> ask(String method, String url, String... headers) throws Exception {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(url)).method(method, HttpRequest.BodyPublishers.noBody());
+        return http.send(
+                (headers.length == 0 ? request : request.headers(headers)).build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+}
