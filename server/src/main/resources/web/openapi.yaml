@@ -494,6 +494,8 @@ paths:
         If the map itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
         such a request gets a 409 that names `new_token`, and forces nothing. Save the token before you send it. Until the
         recovery has finished, the old token still works for this request and for the status.
+        If only a minority of the servers is left, they become a new cluster, whose gateways stay paused until this request
+        or a later one has `old_cluster_stopped`.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}
@@ -1139,6 +1141,7 @@ components:
       properties:
         lost_servers: {type: array, items: {type: string}}
         new_token: {type: string, minLength: 32, maxLength: 256, description: A random token that this cluster has never had}
+        old_cluster_stopped: {type: boolean, default: false, description: "The lost servers are stopped, and cannot start on their data folders"}
     Recovery:
       type: object
       required: [done, new_token_in_force]

@@ -35,6 +35,7 @@ import tools.jackson.databind.JsonNode;
         footer = "  harbinger servers recover --lost s2,s3")
 final class RecoverCommand implements Callable<Integer> {
     private static final String LOST = "lost_servers";
+    private static final String STOPPED = "old_cluster_stopped";
     private static final int MOST_TOKENS = 3;
 
     @ParentCommand
@@ -48,6 +49,13 @@ final class RecoverCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER,
             paramLabel = "NAME")
     List<String> lost = new ArrayList<>();
+
+    @Option(
+            names = "--old-cluster-stopped",
+            description =
+                    "Says that the lost servers are stopped, and cannot start on their data folders. Without it, a"
+                            + " recovery from a minority of the servers pauses every gateway. It also resumes them later.")
+    boolean oldClusterStopped;
 
     @Option(
             names = "--out",
@@ -93,7 +101,7 @@ final class RecoverCommand implements Callable<Integer> {
                 if (tokens > 0) {
                     return runWithNewToken();
                 }
-                run(Map.of(LOST, lost));
+                run(Map.of(LOST, lost, STOPPED, oldClusterStopped));
                 return Optional.empty();
             } catch (CompletionException failure) {
                 boolean needsToken =
@@ -113,7 +121,7 @@ final class RecoverCommand implements Callable<Integer> {
         System.out.println("The map must be forced, which replaces the operator's token. Wrote the new one to " + file
                 + ". If this is cut short, keep both tokens, and run it again.");
         try {
-            if (!run(Map.of(LOST, lost, NEW_TOKEN, token))
+            if (!run(Map.of(LOST, lost, STOPPED, oldClusterStopped, NEW_TOKEN, token))
                     .path("new_token_in_force")
                     .asBoolean()) {
                 System.out.println("The token in " + file + " was not needed after all, and is not in force.");

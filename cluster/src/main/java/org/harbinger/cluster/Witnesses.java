@@ -5,7 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Names the servers that would know a group's latest membership. Replicas with old disks can agree on a membership that
- * has long been replaced, so before they go on without a leader, all but one of the witnesses must have answered.
+ * has long been replaced, so before they go on without a leader, they ask the witnesses. All but one must answer, unless the
+ * voters are witnesses themselves, and so many of them have their data that one old disk could not hide a change.
  */
 @FunctionalInterface
 public interface Witnesses {
@@ -22,7 +23,7 @@ public interface Witnesses {
      * Called on any loop, about once a second for each replica that has no leader. Must complete or fail in bounded time.
      *
      * @return for a group that a map places, its last confirmed servers and those it is moving to, from a read of the
-     *     map that was confirmed after this call; for the map's own group, every known server that can have held it. Fails if the map cannot
+     *     map that was confirmed after this call; for the map's own group, every known server. Fails if the map cannot
      *     be read or has no such group, or with a {@link Doubt}.
      */
     CompletableFuture<List<String>> of(long groupId);

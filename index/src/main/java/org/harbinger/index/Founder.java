@@ -119,11 +119,6 @@ final class Founder {
             layout.addKind(kind);
         }
         entries.addAll(layout.changes());
-        entries.set(
-                0,
-                Entries.of(cluster.addAllMapHolders(draft(entries).membersOf(Topology.MAP_GROUP).stream()
-                        .sorted()
-                        .toList())));
         return entries;
     }
 

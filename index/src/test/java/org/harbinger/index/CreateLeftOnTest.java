@@ -10,20 +10,28 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.map.Settings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A cluster grew from one server, whose command line still has {@code --create} and no seed. After a power cut that
- * server has a new disk, and is up half a minute before the other two. Only one disk is lost.
+ * server has a new disk, and is up half a minute before the others. Only one disk is lost.
  */
+@ParameterizedClass
+@ValueSource(ints = {3, 5})
 class CreateLeftOnTest {
     private final TestCluster cluster = new TestCluster(3, 1);
     private final List<Sensor> sensors = cluster.register(120);
+    private final List<String> others;
+
+    CreateLeftOnTest(int servers) {
+        others = IntStream.range(1, servers).mapToObj(n -> "s" + n).toList();
+    }
 
     @BeforeEach
     void loseTheFoundersDisk() {
-        List.of("s1", "s2").forEach(cluster::start);
+        others.forEach(cluster::start);
         cluster.settle();
         cluster.runSeconds(60);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
@@ -68,12 +76,14 @@ class CreateLeftOnTest {
         assertThat(keptOn("s1")).isEqualTo(120);
     }
 
-    /** They cannot know that no recovery went on from the disk that is lost. */
+    /** Two cannot know that no recovery went on from the disk that is lost. Four need no operator. */
     private void startTheOthers() {
-        List.of("s1", "s2").forEach(cluster::start);
-        cluster.runSeconds(5);
-        MapWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
-        MapWaits.goOn(cluster, cluster.node("s1"));
+        others.forEach(cluster::start);
+        if (others.size() == 2) {
+            cluster.runSeconds(5);
+            MapWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
+            MapWaits.goOn(cluster, cluster.node("s1"));
+        }
     }
 
     private long keptOn(String server) {

@@ -2,7 +2,6 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.MapWaits.assertWaitsFor;
-import static org.harbinger.index.MapWaits.goOn;
 import static org.harbinger.index.MapWaits.powerCut;
 import static org.harbinger.index.MapWaits.restart;
 
@@ -16,7 +15,6 @@ import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the map goes on after a restart without servers that are absent, and when it must not. */
 class IdleWitnessesTest {
@@ -33,19 +31,6 @@ class IdleWitnessesTest {
         cluster.assertHolds(sensors);
     }
 
-    @Test
-    void shouldGoOnWithoutRetiredServersAfterAPowerCutAtTheOperatorsWord() {
-        TestCluster cluster = new TestCluster(1, 5);
-        List<Sensor> sensors = cluster.register(100);
-        retire(cluster, List.of("s3", "s4"));
-
-        powerCut(cluster, FIRST, 20);
-
-        assertWaitsFor(cluster, "s3, s4");
-        goOn(cluster);
-        cluster.assertHolds(sensors);
-    }
-
     /** Their wall clocks say that the copies are new. */
     @Test
     void shouldNotTakeOldCopiesForRestartsWhenTheClocksAreBehind() {
@@ -58,16 +43,16 @@ class IdleWitnessesTest {
         assertWaitsFor(cluster, "s3, s4, s5");
     }
 
-    /** The servers cannot tell this from {@link #shouldWaitForRetiredServersThatHaveHeldTheMapSince}. */
-    @Test
-    @ExpectedToFail("the map waits for two idle servers after a long outage")
-    void shouldNotWaitForRetiredServersAfterALongPowerCut() {
+    @ParameterizedTest
+    @ValueSource(ints = {20, 60})
+    void shouldNotWaitForRetiredServersAfterAPowerCut(int seconds) {
         TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> sensors = cluster.register(100);
         retire(cluster, List.of("s3", "s4"));
 
-        powerCut(cluster, FIRST, 60);
+        powerCut(cluster, FIRST, seconds);
 
-        assertThat(cluster.status().groups().getFirst().leader()).isNotEmpty();
+        cluster.assertHolds(sensors);
     }
 
     /** With one disk empty, one old copy would be enough to hide that the map has moved. */
@@ -118,7 +103,7 @@ class IdleWitnessesTest {
         return Duration.ofNanos(cluster.sim.nowNanos() - copiedNanos);
     }
 
-    /** Such copies pass for folders that were only restarted, so the map must not have moved meanwhile. */
+    /** Such copies pass for folders that were only restarted. */
     @ParameterizedTest
     @ValueSource(ints = {10, 25, 60})
     void shouldNeverGoOnFromRecentCopiesBesideAMapThatHasMoved(int seconds) {
@@ -139,12 +124,8 @@ class IdleWitnessesTest {
         old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
         restart(cluster, FIRST, 0);
 
-        if (seconds < 35) {
-            assertThat(holders).hasSameElementsAs(FIRST);
-        } else {
-            assertThat(holders).hasSameElementsAs(later);
-            assertWaitsFor(cluster, "s3, s4, s5");
-        }
+        assertThat(holders).hasSameElementsAs(later);
+        assertWaitsFor(cluster, "s3, s4, s5");
     }
 
     @Test

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A power cut beside a dead or wiped server waits only where a forced recovery would look the same. */
+/** A power cut beside a dead or wiped server waits only where it leaves under three seats. {@link ControlSeatsTest} has the rest. */
 class PowerCutTest {
     private TestCluster cluster;
     private List<Sensor> sensors;
@@ -92,7 +92,7 @@ class PowerCutTest {
 
     @Test
     void shouldWaitForADeadHolderOfTheMapUntilItStarts() {
-        create(5);
+        create(3);
         String dead = holder();
         kill(dead);
 
@@ -107,7 +107,7 @@ class PowerCutTest {
     @ParameterizedTest
     @ValueSource(ints = {3_400, 20_000})
     void shouldForceNothingWhenTheWordIsGivenTwice(int afterMillis) {
-        create(5);
+        create(3);
         kill(holder());
         powerCut(cluster, cluster.running(), 120);
         Topology before = cluster.node().topology();
@@ -126,7 +126,7 @@ class PowerCutTest {
     /** Some of them look at a map that has taken the word, and has yet to elect. */
     @Test
     void shouldForceNothingWhenManyGiveTheWordAtOnce() {
-        create(5);
+        create(3);
         kill(holder());
         powerCut(cluster, cluster.running(), 120);
 
@@ -146,7 +146,7 @@ class PowerCutTest {
 
     @Test
     void shouldGoOnWithoutADeadHolderAtTheOperatorsWordWhichCountsOnce() {
-        create(5);
+        create(3);
         String dead = holder();
         kill(dead);
 
@@ -159,7 +159,7 @@ class PowerCutTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 5})
+    @ValueSource(ints = {2, 3})
     void shouldGoOnWithoutAHoldersDiskAtTheOperatorsWordAndSpendNoBudget(int servers) {
         create(servers);
         String wiped = holder();
@@ -176,7 +176,7 @@ class PowerCutTest {
     }
 
     @Test
-    @ExpectedToFail("the same disks and messages follow a recovery from the disk that is lost")
+    @ExpectedToFail("among three servers, the same disks and messages follow a recovery from the disk that is lost")
     void shouldGoOnByItselfAfterAPowerCutThatCostsOneDisk() {
         create(3);
 

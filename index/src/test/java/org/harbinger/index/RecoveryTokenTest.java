@@ -48,7 +48,7 @@ class RecoveryTokenTest {
         cluster.machine("s0").losePower();
         cluster.runSeconds(15);
 
-        cluster.await(cluster.admin().forceRecovery(List.of("s0"), "new"));
+        cluster.await(cluster.admin().forceRecovery(List.of("s0"), "new", true));
 
         assertThat(map().epoch()).isPositive();
         assertThat(map().operatorTokenHash()).isEqualTo("hash");
@@ -115,11 +115,11 @@ class RecoveryTokenTest {
         loseTwo();
 
         Refusal refusal = cluster.refusal(
-                TokenHolder.FIRST.at(cluster.node(), node -> node.admin().forceRecovery(LOST, "thief's")));
+                TokenHolder.FIRST.at(cluster.node(), node -> node.admin().forceRecovery(LOST, "thief's", true)));
 
         assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
         cluster.await(new TokenHolder("second")
-                .at(cluster.node(), node -> node.admin().forceRecovery(LOST, "third")));
+                .at(cluster.node(), node -> node.admin().forceRecovery(LOST, "third", true)));
         assertThat(map().operatorTokenHash()).isEqualTo("third");
     }
 
@@ -147,7 +147,7 @@ class RecoveryTokenTest {
     }
 
     private CompletableFuture<List<String>> recover(String newTokenHash) {
-        return cluster.admin().forceRecovery(LOST, newTokenHash);
+        return cluster.admin().forceRecovery(LOST, newTokenHash, true);
     }
 
     private Topology map() {

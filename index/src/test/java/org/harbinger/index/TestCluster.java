@@ -2,15 +2,12 @@ package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,7 +29,6 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.RecoveryMark;
 import org.harbinger.index.map.Settings;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
@@ -61,11 +57,6 @@ public final class TestCluster {
     Function<Host, Radio> radios = this::plainRadio;
 
     Duration replyDelay = Duration.ofMillis(100);
-
-    /** What each server keeps beside its credentials. */
-    final Map<String, RecoveryMark.Recovered> marks = new HashMap<>();
-
-    final Set<String> readOnlyCredentials = new HashSet<>();
 
     private final Map<String, Machine> gateways = new HashMap<>();
     private final Map<String, Machine> machines = new TreeMap<>();
@@ -145,25 +136,7 @@ public final class TestCluster {
                                 usual.address(),
                                 16 << 10,
                                 64 << 10,
-                                usual.copyBytesPerSecond()),
-                        markOf(name)));
-    }
-
-    private RecoveryMark markOf(String name) {
-        return new RecoveryMark() {
-            @Override
-            public Recovered read() {
-                return marks.getOrDefault(name, Recovered.NEVER);
-            }
-
-            @Override
-            public void write(Recovered last) throws IOException {
-                if (readOnlyCredentials.contains(name)) {
-                    throw new IOException("Read-only file system");
-                }
-                marks.put(name, last);
-            }
-        };
+                                usual.copyBytesPerSecond())));
     }
 
     public Machine machine(String name) {

@@ -47,46 +47,13 @@ class WipedSurvivorTest {
         assertKept(writeOnTheFirstThree());
     }
 
-    @Test
-    void shouldAcknowledgeNothingBesideASurvivorOnACopyFromBeforeTheRecovery() {
-        SimDisk.Image before = recoverAndStop();
-        cluster.machine("s2").disk().restore(before);
-
-        assertKept(writeOnTheFirstThree());
-    }
-
-    @Test
-    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorWithReadOnlyCredentials() {
-        cluster.readOnlyCredentials.add("s2");
-        SimDisk.Image before = recoverAndStop();
-        cluster.machine("s2").disk().restore(before);
-
-        assertOldClusterRefusesNewToken();
-    }
-
     /** Those three machines are just what a power cut of the whole cluster leaves, so they serve. */
     @Test
-    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery() {
+    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorOnACopyFromBeforeTheRecovery() {
         SimDisk.Image before = recoverAndStop();
         cluster.machine("s2").disk().restore(before);
-        cluster.marks.remove("s2");
 
         assertOldClusterRefusesNewToken();
-    }
-
-    @Test
-    void shouldGoBackToSuchACopyForGoodAtTheOperatorsWord() {
-        SimDisk.Image before = recoverAndStop();
-        cluster.machine("s2").disk().restore(before);
-        List<String> first = List.of("s0", "s1", "s2");
-        MapWaits.startAfter(cluster, first, 0);
-        MapWaits.assertWaitsFor(cluster, "s2, which was part of one");
-
-        MapWaits.goOn(cluster);
-        cluster.runSeconds(10);
-        MapWaits.powerCut(cluster, first, 120);
-
-        assertThat(cluster.listAll()).hasSize(20);
     }
 
     @Test
@@ -106,7 +73,7 @@ class WipedSurvivorTest {
     /** Gives the survivor's disk as it was when the others were lost. */
     private SimDisk.Image recoverAndStop() {
         SimDisk.Image before = loseTwo();
-        cluster.await(cluster.admin().forceRecovery(LOST, OPERATOR.hash()));
+        cluster.await(cluster.admin().forceRecovery(LOST, OPERATOR.hash(), true));
         goOnAndStop();
         return before;
     }

@@ -87,7 +87,7 @@ class GatekeeperTest {
         sim.runFor(Duration.ofSeconds(20));
         assertThat(withKey("secret")).as("while the map has no majority").isEqualTo(200);
 
-        CompletableFuture<?> recovery = node.admin().forceRecovery(List.of("s1", "s2"), Secrets.hash("second"));
+        CompletableFuture<?> recovery = node.admin().forceRecovery(List.of("s1", "s2"), Secrets.hash("second"), true);
         while (withToken(OPERATOR, "first") != 401) {
             assertThat(recovery).isNotDone();
             sim.runFor(Duration.ofMillis(10));

@@ -90,10 +90,16 @@ public interface Admin {
      * else. That call forces nothing, and where nothing is wrong it does nothing.
      *
      * @param newTokenHash replaces the operator's token if the map itself is forced. That is refused if it is empty.
+     * @param oldClusterStopped the operator's word that the lost servers will not serve again. Without it, forcing the map
+     *     from a minority of its voters pauses the gateways. A later call with it resumes them.
      */
-    CompletableFuture<List<String>> forceRecovery(List<String> lostServers, String newTokenHash);
+    CompletableFuture<List<String>> forceRecovery(
+            List<String> lostServers, String newTokenHash, boolean oldClusterStopped);
 
-    /** The same for a caller in this process, who needs no token. If the map is forced, nobody has the new one. */
+    /**
+     * The same for a caller in this process, who has stopped the old cluster and needs no token. If the map is forced, nobody
+     * has the new one.
+     */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 
     /**

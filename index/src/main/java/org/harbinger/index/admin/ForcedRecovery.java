@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
@@ -48,7 +49,8 @@ import org.harbinger.runtime.Host;
  *
  * <ol>
  *   <li>The map enters a new epoch, as {@code recovering}. The registry then waits, no split begins, and no answer is
- *       complete. If the map itself is forced, the operator's token is {@linkplain OperatorTokens replaced} next.
+ *       complete. If the map itself is forced, its {@link Succession} is settled next, and the operator's
+ *       token is {@linkplain OperatorTokens replaced}.
  *   <li>Each stuck group is entered in the map as forced, and goes on from a survivor, or is replaced.
  *   <li>{@link Refitting} makes the groups agree with each other and with the map, and ends that state.
  * </ol>
@@ -73,6 +75,7 @@ final class ForcedRecovery {
     private final Directory directory;
     private final Announcer announcer;
     private final Refitting refitting;
+    private final Succession succession;
     private final List<String> lost;
     /** Empty if the caller gave none. */
     private final String newTokenHash;
@@ -106,6 +109,7 @@ final class ForcedRecovery {
             Surveys surveys,
             ShardCalls shards,
             Directory directory,
+            Succession succession,
             List<String> lost,
             String newTokenHash) {
         this.host = host;
@@ -116,6 +120,7 @@ final class ForcedRecovery {
         this.directory = directory;
         this.announcer = new Announcer(host, map, watch);
         this.refitting = new Refitting(host, map, shards, directory, announcer);
+        this.succession = succession;
         this.lost = lost;
         this.newTokenHash = newTokenHash;
         this.arrival = patience().arrival();
@@ -123,6 +128,10 @@ final class ForcedRecovery {
 
     /** See {@link Admin#forceRecovery}. */
     CompletableFuture<List<String>> run() {
+        return recover().thenCompose(report -> succession.conclude(report, patience()));
+    }
+
+    private CompletableFuture<List<String>> recover() {
         map.topology().requireJoined();
         lost.forEach(map.topology()::requireServer);
         long startNanos = host.clock().monotonicNanos();
@@ -156,7 +165,8 @@ final class ForcedRecovery {
     private CompletableFuture<List<String>> resume(Diagnosis found) {
         return new Resumption(host, map, watch, surveys)
                 .run(found)
-                .thenCompose(lines -> map.topology().isRecovering() ? run() : CompletableFuture.completedFuture(lines));
+                .thenCompose(
+                        lines -> map.topology().isRecovering() ? recover() : CompletableFuture.completedFuture(lines));
     }
 
     private CompletableFuture<List<String>> force(Findings first, long startNanos) {
@@ -261,7 +271,12 @@ final class ForcedRecovery {
                 .setRecovered(map.topology().since(0))
                 .setOutset(outset)
                 .build();
-        return (found.isGone(group)
+        List<String> answering = map.topology().serverNames().stream()
+                .filter(found.last()::answers)
+                .toList();
+        return succession
+                .countSeats(answering, patience())
+                .thenCompose(_ -> found.isGone(group)
                         ? foundEmptyMap()
                         : CompletableFuture.completedFuture(found.last().holders(group)))
                 .thenCompose(holders -> revive(group, holders, newestCopy.toByteString()))
@@ -271,7 +286,7 @@ final class ForcedRecovery {
                         return enter(outset);
                     }
                     epoch = revived.epoch();
-                    return Futures.done();
+                    return succession.inform(revived);
                 })
                 .thenCompose(_ -> replaceToken())
                 .thenCompose(_ -> examine());
@@ -285,19 +300,24 @@ final class ForcedRecovery {
         if (!OperatorTokens.isReplacementDue(map.topology())) {
             return Futures.done();
         }
-        return map.edit(patience(), seen -> {
-                    if (!OperatorTokens.isReplacementDue(seen)) {
-                        return List.of();
-                    }
-                    arrival.requireToken(seen.operatorTokenHash());
-                    return OperatorTokens.replace(epoch, seen, newTokenHash);
-                })
+        return editWhileTokenIsDue(seen -> succession.precautions(epoch, seen))
+                .thenCompose(_ -> editWhileTokenIsDue(seen -> OperatorTokens.replace(epoch, seen, newTokenHash)))
                 .thenCompose(announcer::announce);
+    }
+
+    private CompletableFuture<Topology> editWhileTokenIsDue(Function<Topology, List<Entry>> change) {
+        return map.edit(patience(), seen -> {
+            if (!OperatorTokens.isReplacementDue(seen)) {
+                return List.of();
+            }
+            arrival.requireToken(seen.operatorTokenHash());
+            return change.apply(seen);
+        });
     }
 
     /**
      * Gives this server a replica of the map to go on from, if it runs only so that its written-off files can be read. In
-     * a real cluster it must not, since after a power cut the others wait only for servers that have held the map.
+     * a real cluster, a server's copy of the map may be too far behind to go on from.
      */
     private CompletableFuture<List<String>> foundEmptyMap() {
         List<String> self = List.of(watch.self().name());

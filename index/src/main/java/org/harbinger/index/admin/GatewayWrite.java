@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.map.Entries;
@@ -13,24 +14,36 @@ import org.harbinger.index.map.SharedGateways;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.OldCluster;
 
 /**
  * Gateways to be saved in one step. Two clusters would each spend a sensor's whole budget, and cancel each other's arms, so
- * a restore pauses gateways. Those it holds, and it resumes no others.
+ * a restore pauses gateways. Those it holds, and it resumes no others. A recovery from a minority does the same, with a list of its own.
  *
  * @param held the ids of those among them that are held once they are saved
+ * @param heldByRecovery the same for a recovery
  */
-record GatewayWrite(List<Gateway> gateways, Set<String> held) {
+record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldByRecovery) {
+    private GatewayWrite() {
+        this(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+    }
+
     /** The operator's, as in {@link Admin#changeGateways}. */
     static GatewayWrite of(List<Gateway> asked, Set<String> toldToPause, Topology seen) {
-        GatewayWrite write = new GatewayWrite(new ArrayList<>(), new TreeSet<>());
+        GatewayWrite write = new GatewayWrite();
         Set<String> heldBefore = heldIn(seen);
+        Set<String> heldByRecoveryBefore = heldByRecoveryIn(seen);
         for (Gateway one : asked) {
             boolean isNew = seen.gateway(one.id()) == null;
+            boolean staysPaused = one.paused() && !toldToPause.contains(one.id());
             if (isNew && !one.paused() && seen.cluster().getRepairs().getPausesNewGateways()) {
                 write.hold(one);
-            } else if (!isNew && one.paused() && heldBefore.contains(one.id()) && !toldToPause.contains(one.id())) {
+            } else if (isNew) {
+                write.addUnlessOldClusterMayRun(one, seen);
+            } else if (staysPaused && heldBefore.contains(one.id())) {
                 write.hold(one);
+            } else if (staysPaused && heldByRecoveryBefore.contains(one.id())) {
+                write.holdForRecovery(one);
             } else {
                 write.gateways.add(one);
             }
@@ -43,16 +56,16 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held) {
         if (!seen.cluster().getRepairs().getPausesNewGateways()) {
             throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
         }
-        GatewayWrite write = new GatewayWrite(new ArrayList<>(), new TreeSet<>());
+        GatewayWrite write = new GatewayWrite();
         Set<String> heldBefore = heldIn(seen);
         for (Gateway one : saved) {
             Gateway here = seen.gateway(one.id());
             if (here == null && mayRun) {
-                write.gateways.add(one);
+                write.addUnlessOldClusterMayRun(one, seen);
             } else if (here == null) {
                 write.hold(one);
             } else if (!one.paused() && mayRun && heldBefore.contains(one.id())) {
-                write.gateways.add(withPaused(here, false));
+                write.addUnlessOldClusterMayRun(withPaused(here, false), seen);
             } else if (!one.paused() && !mayRun && !here.paused()) {
                 write.hold(here);
             }
@@ -60,15 +73,47 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held) {
         return write;
     }
 
+    /** The entries that note that the old cluster may still run, and pause every gateway that could be asked for a reading. */
+    static List<Entry> leavingOldCluster(Topology seen, ClusterEntry.Builder cluster) {
+        GatewayWrite write = new GatewayWrite();
+        seen.gateways().stream().filter(GatewayWrite::isRead).forEach(write::holdForRecovery);
+        cluster.getRepairsBuilder().mergeOldCluster(OldCluster.getDefaultInstance());
+        return write.entries(seen, cluster);
+    }
+
+    /** The entries that undo {@link #leavingOldCluster}. */
+    static List<Entry> oldClusterStopped(Topology seen) {
+        GatewayWrite write = new GatewayWrite();
+        Set<String> waiting = heldByRecoveryIn(seen);
+        seen.gateways().stream()
+                .filter(gateway -> waiting.contains(gateway.id()))
+                .forEach(gateway -> write.gateways.add(withPaused(gateway, false)));
+        ClusterEntry.Builder cluster = seen.cluster().toBuilder();
+        cluster.getRepairsBuilder().clearOldCluster();
+        return write.entries(seen, cluster);
+    }
+
     MapWriter.Edit edit(Topology seen) {
+        return new MapWriter.Edit(
+                gateways.stream().map(Gateway::id).map(MapWriter::gateway).toList(),
+                entries(seen, seen.cluster().toBuilder()));
+    }
+
+    private List<Entry> entries(Topology seen, ClusterEntry.Builder cluster) {
         Set<String> ids = new LinkedHashSet<>();
         gateways.forEach(
                 gateway -> Refusal.require(ids.add(gateway.id()), "gateway", gateway.id() + " is given twice"));
-        ClusterEntry.Builder cluster = seen.cluster().toBuilder();
         ids.forEach(cluster::removeClosedGateways); // Putting a gateway calls off its removal.
         SharedGateways.note(gateways, cluster);
+        Predicate<String> isOutdated = id -> ids.contains(id) || seen.gateway(id) == null;
+        if (cluster.getRepairs().hasOldCluster()) {
+            Set<String> waiting = heldByRecoveryIn(seen);
+            waiting.removeIf(isOutdated);
+            waiting.addAll(heldByRecovery);
+            cluster.getRepairsBuilder().setOldCluster(OldCluster.newBuilder().addAllPausedGateways(waiting));
+        }
         Set<String> heldAfter = heldIn(seen);
-        heldAfter.removeIf(id -> ids.contains(id) || seen.gateway(id) == null);
+        heldAfter.removeIf(isOutdated);
         heldAfter.addAll(held);
         if (!heldAfter.equals(heldIn(seen))) {
             cluster.getRepairsBuilder().clearHeldGateways().addAllHeldGateways(heldAfter);
@@ -80,7 +125,28 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held) {
         gateways.stream()
                 .filter(gateway -> !gateway.equals(seen.gateway(gateway.id())))
                 .forEach(gateway -> entries.add(Entries.of(gateway)));
-        return new MapWriter.Edit(ids.stream().map(MapWriter::gateway).toList(), entries);
+        return entries;
+    }
+
+    private void addUnlessOldClusterMayRun(Gateway gateway, Topology seen) {
+        if (isRead(gateway) && seen.cluster().getRepairs().hasOldCluster()) {
+            holdForRecovery(gateway);
+        } else {
+            gateways.add(gateway);
+        }
+    }
+
+    private void holdForRecovery(Gateway gateway) {
+        gateways.add(withPaused(gateway, true));
+        heldByRecovery.add(gateway.id());
+    }
+
+    private static boolean isRead(Gateway gateway) {
+        return gateway.relays() && !gateway.paused();
+    }
+
+    private static Set<String> heldByRecoveryIn(Topology seen) {
+        return new TreeSet<>(seen.cluster().getRepairs().getOldCluster().getPausedGatewaysList());
     }
 
     private void hold(Gateway gateway) {

@@ -18,6 +18,11 @@ import org.slf4j.LoggerFactory;
 final class RecoveryReport {
     static final String WAY_ON =
             "Restore a backup, or import the sensors again or go without them and run: harbinger restore --abandon";
+    static final String NEW_CLUSTER = "A recovery from a minority of the servers has made this a new cluster."
+            + " The old one may still be running, so the gateways are paused, and no sensor is read.";
+    static final String WAY_TO_RESUME =
+            "Make sure that the lost servers are stopped, and cannot start on their data folders."
+                    + " Then run: harbinger servers recover --old-cluster-stopped";
 
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryReport.class);
     private static final int MOST_NAMED = 1_000;

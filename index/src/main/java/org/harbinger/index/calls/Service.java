@@ -17,6 +17,8 @@ public enum Service {
     EXCUSE_ABSENCE(8),
     /** The map's leader has a change for a server that has not polled it. */
     MAP_CHANGED(9),
+    /** A server is to save the map of a forced recovery. */
+    SAVE_MAP(10),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
     /** Waiting queries ask their shards' leaders to read sensors. */

@@ -15,6 +15,7 @@ import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.wire.Delta;
 import org.harbinger.index.map.wire.Watch;
 import org.harbinger.index.map.wire.WatchReply;
 import org.harbinger.runtime.Clock;
@@ -48,7 +49,6 @@ public final class MapWatch {
     private final Replicas replicas;
     private final Roster roster;
     private final Absence absence;
-    private final MarkedEpoch markedEpoch;
     private final Server self;
     private final Loop loop;
     private final RandomGenerator random;
@@ -64,7 +64,7 @@ public final class MapWatch {
     private volatile @Nullable String reportedLeader;
     private volatile long heardLeaderNanos;
 
-    public MapWatch(Host host, MapCache map, Cluster cluster, Server self, RecoveryMark mark) {
+    public MapWatch(Host host, MapCache map, Cluster cluster, Server self) {
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.map = map;
@@ -72,7 +72,6 @@ public final class MapWatch {
         this.replicas = cluster.replicas();
         this.roster = cluster.roster();
         this.absence = new Absence(host, replicas);
-        this.markedEpoch = new MarkedEpoch(host, map, mark);
         this.self = self;
         this.loop = map.loop();
         this.random = host.newRandom();
@@ -86,6 +85,10 @@ public final class MapWatch {
             absence.excuse();
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
+        rpc.register(Service.SAVE_MAP.number(), (_, request) -> {
+            map.adopt(Futures.parse(Delta.parser(), request));
+            return map.flush().thenApply(_ -> ByteString.EMPTY);
+        });
         map.listen(_ -> {
             releaseHeld();
             callInOthers();
@@ -95,7 +98,6 @@ public final class MapWatch {
     public void start() {
         loop.execute(this::poll);
         absence.start();
-        markedEpoch.start();
         if (map.topology().version() == 0) {
             askUntilJoined(LEAST_GAP_NANOS);
         }
@@ -135,6 +137,12 @@ public final class MapWatch {
     /** Gives {@code server} the operator's word that the map has not gone on anywhere else. */
     public CompletableFuture<Void> excuse(String server) {
         return Futures.discard(rpc.call(server, Service.EXCUSE_ABSENCE.number(), ByteString.EMPTY, TIMEOUT));
+    }
+
+    /** Completes once {@code server} has this version of the map on its disk, or a later one. */
+    public CompletableFuture<Void> saveOn(String server, Topology topology) {
+        return Futures.discard(
+                rpc.call(server, Service.SAVE_MAP.number(), topology.since(0).toByteString(), TIMEOUT));
     }
 
     /** The server that is believed to lead the map. Any thread may ask. */
@@ -269,7 +277,6 @@ public final class MapWatch {
                     .addAllMapVoters(soundVoters())
                     .setWasAway(absence.isLong())
                     .setEpoch(roster.epoch())
-                    .setMarkedEpoch(markedEpoch.in(roster.clusterId()))
                     .build()
                     .toByteString();
         });

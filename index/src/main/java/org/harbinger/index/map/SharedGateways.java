@@ -8,7 +8,7 @@ import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
 
 /**
- * The gateways that were paused during a restore. Their sensors' ledgers refill here while another cluster may read them, so every
+ * The gateways that were paused during a restore, or after a recovery from a minority. Their sensors' ledgers refill here while another cluster may read them, so every
  * budget must count as spent again before one is resumed, by whatever command. A sensor that leaves one loses its ledger, and if
  * it goes to another that is paused, that is shared too.
  */
@@ -46,7 +46,8 @@ public final class SharedGateways {
         for (Gateway gateway : written) {
             if (!gateway.paused()) {
                 shared.remove(gateway.id());
-            } else if (cluster.getRepairs().getPausesNewGateways()) {
+            } else if (cluster.getRepairs().getPausesNewGateways()
+                    || cluster.getRepairs().hasOldCluster()) {
                 shared.add(gateway.id());
             }
         }

@@ -19,11 +19,12 @@ record RecoveryRoute(IndexNode node) {
     }
 
     private Recovery recover(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("lost_servers", NEW_TOKEN));
+        Fields fields = request.fields().allowOnly(List.of("lost_servers", NEW_TOKEN, "old_cluster_stopped"));
         List<String> lost = fields.texts("lost_servers");
         String hash =
                 fields.has(NEW_TOKEN) ? Secrets.hash(Secrets.requireUsable(NEW_TOKEN, fields.text(NEW_TOKEN))) : "";
-        List<String> done = request.write(() -> node.admin().forceRecovery(lost, hash));
+        boolean stopped = fields.flag("old_cluster_stopped", false);
+        List<String> done = request.write(() -> node.admin().forceRecovery(lost, hash, stopped));
         node.revocations().awaitSaved().join();
         return new Recovery(done, hash.equals(node.topology().operatorTokenHash()));
     }
