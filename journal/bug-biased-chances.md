@@ -40,3 +40,21 @@ That changes what replicas learn, so the weights are stored (version 5 of the fo
 The case of `OnsetTest` that was expected to fail passes, with its seed and its limit of 0.06 as they were.
 
 The rivers' lag belongs to [the storm](storm-budget.md). That `harbinger quality` cannot count an error which no reading has met is no bug that code can mend, and the planner's manual states it as a limit.
+
+## Open: noisy readings
+
+An independent check gave the cold stores of `OnsetTest` other ways to move, on two new seeds each. These are the chances above 0.1 of a crossing within 90 s of a reading:
+
+| The value | Stated | Seen |
+|---|--:|--:|
+| Ramps | 0.80, 0.81 | 0.79, 0.80 |
+| Ramps, and the state is saved and restored every ten minutes | 0.75, 0.75 | 0.75, 0.74 |
+| Rises slowly and falls fast | 0.75, 0.78 | 0.74, 0.76 |
+| Wanders | 0.27, 0.27 | 0.28, 0.30 |
+| Jumps | 0.12, 0.12 | 0.09, 0.10 |
+| Ramps, in a shard where the other half jump | 0.55, 0.42 | 0.54, 0.47 |
+| Ramps, with 0.3 degrees of noise in each reading | 0.50, 0.48 | 0.40, 0.38 |
+| The same on 0.2.0 | 0.39, 0.40 | 0.48, 0.46 |
+
+So the fix holds except with noise, where the bias has changed its sign and is no smaller. Our untested guess is that the mixture lacks a fourth way, since noise is all there at once.
+`OnsetTest.itAlsoComesTrueIfReadingsAreNoisy` is expected to fail.

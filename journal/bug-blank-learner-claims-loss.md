@@ -13,3 +13,11 @@ Two of three voters were sound, yet `status` said that data was gone. A plain `s
 | **Go by the whole replicas on servers that the map lists, if there are any** | The reports already say which those are. It also passes over a replica that was replaced long ago. |
 
 **Test.** `BlankLearnerTest` has both forms. The second fails without the fix. The check's script passes.
+
+**Checked with five voters.** An independent check repeated both forms in the simulation, on five voters and a sixth server that was being given the map. The new replica was still blank at the end in 10 of the 14 runs.
+
+| Disks | Result |
+|---|---|
+| One wiped, or two (three different pairs) | `status` claimed no loss, `servers recover` forced nothing, and every sensor was kept. |
+| Three wiped | `status` named the three as a lost majority, so the fix does not hide that true loss. |
+| Two old, which is beyond the guarantees | No loss was claimed, and every sensor was kept. When one was the founder's, a write was refused once, and that led to [another bug](bug-founders-old-disk.md). |

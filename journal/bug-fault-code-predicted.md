@@ -22,3 +22,20 @@ lacks the field, so its log applies as it did. Its first leader after the upgrad
 replica drops the impossible values there.
 
 **Tests.** `ImpossibleModelValueTest` has the four ways in, and `RebuiltStateTest` now runs under the new rule as well.
+
+## Open: the neighbours stay predicted matches
+
+An independent check ran the original case on a real server, and it held, also after the restore. It then had several of 30 simulated docks answer 888 before that became a fault code.
+The others were paused, and none had ever held over 3 bikes. These are the labels for "at least 15" after the change, and they were the same twelve minutes later:
+
+| Docks that answer 888 | Predicted matches | Unchecked | Rejected |
+|--:|--:|--:|--:|
+| 0 | 0 | 0 | 30 |
+| 1 | 0 | 1 | 29 |
+| 3 | 0 | 30 | 0 |
+| 8 | 22 | 8 | 0 |
+
+The readings teach the district a storm. A change of the kind judges each sensor's own value, but keeps all that the sensors share. We did not measure how soon reads end the false storm where docks are not paused.
+
+Clearing the district's moves is not enough, since it would also forget a real storm and reject its matches. The sensors that the move bears on should probably turn unchecked.
+`FaultCodeStormTest` is expected to fail.

@@ -75,3 +75,8 @@ guard overrule the rim of a storm, and gained nothing in the table, so that went
 
 The new record is stored (version 5 of the forecast state), and only entries with rules 6 teach it. The test that was expected to fail now passes. At 20% the few storms that are left are underestimated and not lost
 outright, as far as we can tell from the thresholds; the manual states that as a limit. [The storm's journal](storm-budget.md#large-sensors-go-further) has two changes that came of this one.
+
+**Checked.** An independent check ran 1,680 storms through the forecaster of 150 monitors, with new levels and orders, and none was lost by the measure of `SecondReadingsTest`.
+The shard was new or two hours old, the values went to 0.2, 3 or 7.5 times their level, and the jitter was 3% or 10%. Besides the plain case, it restored the state several times within the storm,
+left every tenth sensor unmoved, read each sensor three times running, read only five sensors, and read fifty for twenty minutes.
+In the seventh case the storm ended, and no run left over 15 of the 100 unread sensors sure that it went on. The check did not run without the guard, or on a real server.

@@ -75,3 +75,15 @@ These are left:
   connections off the stalled loop.
 - The burn's old seeds need a run with `withReplicas(3, 3)`, and one large seed.
 - The mends for the outside check (P43, and the notes on P36 and P57) were not part of this change.
+
+## Later changes, up to 76c36b5f
+
+A second independent check read these. It ran the three Java tests, but neither the lab nor the outside check.
+
+| Test | Verdict |
+|---|---|
+| `OutcomesTest` (594e3dad) | As strict, for a product that is 15 ms slower. The bound went from 230 to 245 ms as the beat went from 25 to 40 ms, so it still allows a planning period, a beat and 5 ms. The bound for a reply that a query awaits is unchanged. |
+| `ParkingTest` (dcc5cb55) | As strict. Its waits grew to one beat, and no assertion changed. It no longer shows that a first ask leaves within 1 ms, since by design that now waits for the beat. Two new cases pin when asks leave, and that a hasty query is woken at once. |
+| The lab's `waited` (5643ac47) | No gate or target uses it. The old 25 ms would now count queries that only waited for the beat. But by calculation 60 ms misses about 8% of single waits for the usual radio, where 25 ms missed 1%. So the share cannot be compared with that of 0.2.0, and the latency of `waited` is a little high. |
+| Outside check, P43 (3a930c33) | It is the mend that was asked for above. It still excuses any 401 during such a recovery, even one for the new token in its last moments. To close that, each write must record which token it carried. |
+| `RecoverCommandTest` (6d205c63) | It was slightly weaker, since the mock gave a 200 to every path outside `/v1/`. It now does so only for `/healthz`, and passes. |

@@ -98,7 +98,7 @@ class RecoverCommandTest {
 
     /** A client that waits long for a reply checks the server's health, which must not use up the script. */
     private void answer(HttpExchange exchange, List<String> script) throws IOException {
-        String reply = exchange.getRequestURI().getPath().startsWith("/v1/") ? script.removeFirst() : "200 {}";
+        String reply = exchange.getRequestURI().getPath().equals("/healthz") ? "200 {}" : script.removeFirst();
         String token = Json.MAPPER
                 .readTree(exchange.getRequestBody().readAllBytes())
                 .path("new_token")

@@ -8,6 +8,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold stores that warm and cool steadily in turn, each in its own time, and are often read again within a minute. */
 class OnsetTest {
@@ -15,6 +16,7 @@ class OnsetTest {
 
     private final Town town = new Town(new Kind("cold-store", "C", Family.CONTINUOUS, -40, 20), 100);
 
+    private double noiseDegrees;
     private double stated;
     private int crossed;
     private int cases;
@@ -34,8 +36,23 @@ class OnsetTest {
         assertThat(stated / cases).isCloseTo((double) crossed / cases, within(0.06));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "soon after a noisy reading, unsure chances of a crossing are about 0.1 too high",
+            withExceptions = AssertionError.class)
+    void itAlsoComesTrueIfReadingsAreNoisy() {
+        noiseDegrees = 0.3;
+
+        watch();
+
+        assertThat(stated / cases).isCloseTo((double) crossed / cases, within(0.06));
+    }
+
     private void watch() {
-        town.weather = (slot, _) -> -20 + 10 * Math.abs((town.now + slot * 977_000L) % 2_400_000 / 1_200_000.0 - 1);
+        SplittableRandom noise = new SplittableRandom(2);
+        town.weather = (slot, _) -> -20
+                + 10 * Math.abs((town.now + slot * 977_000L) % 2_400_000 / 1_200_000.0 - 1)
+                + noiseDegrees * noise.nextGaussian();
         town.loadHistory(1);
         SplittableRandom random = new SplittableRandom(1);
         for (int second = 0; second < 6 * 3_600; second++) {
