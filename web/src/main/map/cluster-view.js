@@ -81,6 +81,7 @@ export class ClusterView {
     showChart(this.#history.slice(1).map((later, index) => contactsPerSecond(this.#history[index], later)));
     showQuality(overview);
     showPurposes(overview);
+    showUsage(overview);
   }
 }
 
@@ -165,6 +166,18 @@ function showPurposes({ servers }) {
     return barRow(name, count, all, "");
   });
   byId("purposes").replaceChildren(...rows);
+}
+
+/** @param {Overview} overview */
+function showUsage({ budget, busiest_gateways }) {
+  const spent = (100 * budget.contacts_last_hour) / Math.max(1, budget.reads_per_hour);
+  setText("budget", `${number(spent, 1)}% of the budget spent`);
+  setText(
+    "budget-detail",
+    `${number(budget.contacts_last_hour)} contacts of the ${number(budget.reads_per_hour)} allowed. ` +
+      `Sensors that cannot be read now: ${number(budget.spent_sensors)}. Silent: ${number(budget.silent_sensors)}.`,
+  );
+  byId("gateways").replaceChildren(...busiest_gateways.map(({ id, load }) => barRow(id, 100 * load, 100, "%")));
 }
 
 /**

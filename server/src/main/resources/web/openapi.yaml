@@ -437,6 +437,13 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Quality"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/usage:
+    get:
+      tags: [Cluster]
+      summary: Show the use of budgets, gateways and quotas
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Usage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/settings:
     get:
       tags: [Cluster]
@@ -1007,7 +1014,40 @@ components:
         kinds: {type: array, items: {$ref: "#/components/schemas/Kind"}, description: "As this server last heard of them, so they are known without a majority too"}
         silent_gateways: {type: array, items: {type: string}, description: "Those with sensors that have stopped answering the servers"}
         paused_gateways: {type: integer}
+        budget: {$ref: "#/components/schemas/BudgetUsage"}
+        busiest_gateways: {type: array, maxItems: 5, items: {$ref: "#/components/schemas/GatewayUsage"}}
         quality: {type: array, items: {$ref: "#/components/schemas/RecentQuality"}}
+    Usage:
+      type: object
+      description: A server keeps its counts in memory, so one that restarts counts from zero.
+      properties:
+        complete: {type: boolean, description: "False if a server did not answer, so that its counts are missing"}
+        budget: {$ref: "#/components/schemas/BudgetUsage"}
+        gateways: {type: array, items: {$ref: "#/components/schemas/GatewayUsage"}, description: Busiest first}
+        apps: {type: array, items: {$ref: "#/components/schemas/AppUsage"}, description: Busiest first}
+    BudgetUsage:
+      type: object
+      properties:
+        reads_per_hour: {type: integer, format: int64, description: The sum of the sensors' budgets}
+        contacts_last_hour: {type: integer, format: int64}
+        spent_sensors: {type: integer, description: Those whose budgets allow no read now}
+        silent_sensors: {type: integer, description: Those that missed their last three contacts}
+    GatewayUsage:
+      type: object
+      properties:
+        id: {type: string}
+        load: {type: number, description: "`contacts_per_s` as a share of the gateway's `reads_per_s`"}
+        contacts_per_s: {type: number, description: Over the last minute or two}
+        contacts_last_hour: {type: integer, format: int64}
+        unanswered_last_hour: {type: integer, format: int64}
+    AppUsage:
+      type: object
+      properties:
+        name: {type: string, description: "Its key's name, or `(anonymous)`"}
+        requests_per_s: {type: number, description: Over the last minute or two}
+        requests_last_hour: {type: integer, format: int64, description: Refused ones included}
+        over_quota_last_hour: {type: integer, format: int64}
+        contacts_last_hour: {type: integer, format: int64, description: Those that its searches waited for}
     RecentQuality:
       type: object
       description: Estimates for the last ten minutes or so, as in QualityWindow

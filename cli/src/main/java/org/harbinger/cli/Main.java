@@ -47,6 +47,7 @@ public final class Main {
             SearchCommand.class,
             StatusCommand.class,
             QualityCommand.class,
+            UsageCommand.class,
             PushCommand.class,
             ImportCommand.class,
             ExportCommand.class,

@@ -68,6 +68,7 @@ final class QualityCommand implements Callable<Integer> {
                     show("%.2f", kind.path("contacts_per_sensor_hour"), 1));
         }
         table.print();
+        System.out.printf("%nThese are estimates for the last %s.%n", recent ? "ten minutes" : "day");
         for (JsonNode kind : kinds) {
             if (kind.path("warning").isString()) {
                 System.out.printf(

@@ -1,5 +1,6 @@
 package org.harbinger.server;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.StaticFiles;
 import org.harbinger.server.routes.StopNotice;
 import org.harbinger.server.routes.UpgradeRoute;
+import org.harbinger.server.routes.UsageRoute;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
@@ -67,13 +69,15 @@ public final class ApiServer implements AutoCloseable {
             CreationRoute.Plan plan) {
         this.node = node;
         Metrics metrics = new Metrics();
-        routes.add(new SearchRoute(node).route());
+        Counter incomplete = metrics.counter("answers.incomplete", "Answers to searches that said complete: false");
+        routes.add(new SearchRoute(node, incomplete::increment).route());
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node, standIn).routes());
         routes.addAll(new ClusterRoutes(node, stopNotice).routes());
         routes.add(new OverviewRoute(node).route());
         routes.add(QualityRoute.of(node));
+        routes.add(UsageRoute.of(node));
         routes.add(UpgradeRoute.of(node));
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
@@ -90,6 +94,8 @@ public final class ApiServer implements AutoCloseable {
         metrics.showQuality(node.quality());
         metrics.countContacts(node.audit());
         metrics.watchField(node);
+        new ClusterMetrics(node, metrics).register();
+        metrics.gauge("disk.full", "1 if this server's disk takes no writes", () -> node.isDiskFull() ? 1 : 0);
         metrics.gauge("cluster.version", "The cluster version that this server uses", node::clusterVersion);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
+import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.map.ApiKey;
 import org.harbinger.index.map.OperatorTokens;
 import org.harbinger.index.map.Topology;
@@ -136,7 +137,11 @@ final class Gatekeeper implements HttpFront.Guard {
             if (perSecond == 0) {
                 throw refusedByMap(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
-            take(anonymous, perSecond, "requests without a key have used their shared quota (anonymous_queries_per_s)");
+            take(
+                    ApiKey.ANONYMOUS,
+                    anonymous,
+                    perSecond,
+                    "requests without a key have used their shared quota (anonymous_queries_per_s)");
             return ApiKey.ANONYMOUS;
         }
         ApiKey key = knownKey(map, secret);
@@ -144,12 +149,14 @@ final class Gatekeeper implements HttpFront.Guard {
             throw unauthorized(API_KEY, "that key can only push readings");
         }
         Quota quota = quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
-        take(quota, key.queriesPerSecond(), "this key has used its quota");
+        take(key.name(), quota, key.queriesPerSecond(), "this key has used its quota");
         return key.name();
     }
 
-    private static void take(Quota quota, double perSecond, String problem) {
+    private void take(String app, Quota quota, double perSecond, String problem) {
+        node.audit().recent().add(Figure.APP_REQUESTS, app);
         if (!quota.tryTake(perSecond, System.nanoTime())) {
+            node.audit().recent().add(Figure.APP_OVER_QUOTA, app);
             throw new Refusal(Refusal.Code.OVER_QUOTA, API_KEY, problem + " of " + perSecond + " a second");
         }
     }

@@ -1,5 +1,6 @@
 package org.harbinger.server;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -62,6 +63,22 @@ final class Metrics implements HttpFront.Observer {
         Gauge.builder("harbinger." + name, value).description(description).register(registry);
     }
 
+    /** A family of gauges whose members may come and go. */
+    void gauges(String name, String description, Supplier<Stream<MultiGauge.Row<?>>> rows) {
+        MultiGauge family =
+                MultiGauge.builder("harbinger." + name).description(description).register(registry);
+        beforeScrape(() -> family.register(rows.get().toList(), true));
+    }
+
+    /** Steps run in the order in which they were added. */
+    void beforeScrape(Runnable step) {
+        beforeScrape.add(step);
+    }
+
+    Counter counter(String name, String description) {
+        return Counter.builder("harbinger." + name).description(description).register(registry);
+    }
+
     void countContacts(ContactAudit audit) {
         for (Purpose purpose : Purpose.values()) {
             FunctionCounter.builder("harbinger.contacts", audit, counts -> (double) counts.contacts(purpose))
@@ -78,15 +95,14 @@ final class Metrics implements HttpFront.Observer {
                 () -> node.fieldFaults().stream()
                         .mapToInt(FieldFaults::offenders)
                         .sum());
-        MultiGauge silent = MultiGauge.builder("harbinger.gateway.silent")
-                .description("1 for each gateway that does not answer a shard that this server leads")
-                .register(registry);
-        beforeScrape.add(() -> silent.register(node.fieldFaults().stream()
-                .flatMap(faults -> faults.silentGateways().stream())
-                .filter(id -> node.topology().gateway(id) != null)
-                .distinct()
-                .map(id -> MultiGauge.Row.of(Tags.of("gateway", id), 1))
-                .toList()));
+        gauges(
+                "gateway.silent",
+                "1 for each gateway that does not answer a shard that this server leads",
+                () -> node.fieldFaults().stream()
+                        .flatMap(faults -> faults.silentGateways().stream())
+                        .filter(id -> node.topology().gateway(id) != null)
+                        .distinct()
+                        .map(id -> MultiGauge.Row.of(Tags.of("gateway", id), 1)));
     }
 
     /** One runs at a time, and serves all who asked before it began, so no number of callers takes more than a core. */
@@ -105,11 +121,10 @@ final class Metrics implements HttpFront.Observer {
 
     /** Of the shards that this server leads. To pool servers, weigh them by {@code queries} or {@code sensors}. */
     void showQuality(QualitySurvey survey) {
-        MultiGauge figures = MultiGauge.builder("harbinger.quality")
-                .description("The estimated quality of answers from the shards that this server leads")
-                .register(registry);
-        beforeScrape.add(() ->
-                figures.register(survey.here().stream().flatMap(Metrics::rows).toList(), true));
+        gauges(
+                "quality",
+                "The estimated quality of answers from the shards that this server leads",
+                () -> survey.here().stream().flatMap(Metrics::rows));
     }
 
     private static Stream<MultiGauge.Row<?>> rows(Quality quality) {

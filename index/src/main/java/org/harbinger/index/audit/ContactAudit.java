@@ -16,6 +16,7 @@ import org.harbinger.api.Purpose;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.AuditBlock;
+import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Registry.Charges;
@@ -41,6 +42,7 @@ public final class ContactAudit {
     private final Rpc rpc;
     private final Supplier<Topology> topology;
     private final AuditFiles files;
+    private final RecentCounts recent;
     private final LongAdder[] byPurpose =
             Stream.generate(LongAdder::new).limit(Purpose.values().length).toArray(LongAdder[]::new);
     private final AtomicInteger lookups = new AtomicInteger();
@@ -54,6 +56,7 @@ public final class ContactAudit {
         this.clock = clock;
         this.rpc = rpc;
         this.files = new AuditFiles(host, clock);
+        this.recent = new RecentCounts(clock);
         rpc.register(Service.CONTACT_AUDIT.number(), (_, id) -> lookUpHere(id.toStringUtf8()));
         host.loops()
                 .getFirst()
@@ -62,6 +65,7 @@ public final class ContactAudit {
                         () -> host.background().execute(() -> {
                             noteRemovedServers();
                             noteSeqFloor();
+                            recent.advance();
                             files.flush();
                         }));
     }
@@ -69,9 +73,25 @@ public final class ContactAudit {
     /** {@code led} if this server's replica leads, so that each contact is counted once in the cluster. */
     public void record(Close close, OpenCharge charge, boolean led) {
         if (led && close.getEnding() != Ending.ENDING_NOT_SENT) {
-            byPurpose[charge.getPurpose()].increment();
+            count(close, charge);
         }
         files.add(MergedRecords.recordOf(close, charge).setSeenLive(led));
+    }
+
+    private void count(Close close, OpenCharge charge) {
+        byPurpose[charge.getPurpose()].increment();
+        recent.add(Figure.GATEWAY_CONTACTS, charge.getGateway());
+        if (close.getEnding() == Ending.ENDING_NO_REPLY) {
+            recent.add(Figure.GATEWAY_UNANSWERED, charge.getGateway());
+        }
+        if (!charge.getApp().isEmpty()) {
+            recent.add(Figure.APP_CONTACTS, charge.getApp());
+        }
+    }
+
+    /** The past hour's contacts by gateway and app. The HTTP front adds each app's requests. */
+    public RecentCounts recent() {
+        return recent;
     }
 
     /** A replica here has taken a snapshot in the place of entries, so it has not seen their charges close. */

@@ -1,6 +1,8 @@
 package org.harbinger.index.audit;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -13,29 +15,28 @@ import org.harbinger.core.plan.QualityPool;
 import org.harbinger.core.plan.QualityReport;
 import org.harbinger.core.plan.wire.ServerQuality;
 import org.harbinger.core.plan.wire.ShardQuality;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.calls.SharedResult;
 import org.harbinger.index.map.Surveys;
-import org.harbinger.index.map.wire.SurveyReplies;
 import org.harbinger.runtime.Clock;
-import org.jspecify.annotations.Nullable;
 
 /** Pools, by kind, what the leaders of shards estimate of their answers' quality. Thread-safe. */
 public final class QualitySurvey {
     /** The estimates move no faster, so callers share a survey for this long. */
-    private static final long KEEP_NANOS = 5_000_000_000L;
+    private static final Duration KEEP = Duration.ofSeconds(5);
 
     private final Supplier<List<ShardQuality>> led;
-    private final Clock clock;
-    private final Surveys surveys;
-    private @Nullable CompletableFuture<List<Quality>> latest;
-    private long askedAtNanos;
+    private final SharedResult<List<Quality>> everywhere;
 
     /** {@code led} gives the shards that this server leads. */
     public QualitySurvey(Supplier<List<ShardQuality>> led, Clock clock, Rpc rpc, Surveys surveys) {
         this.led = led;
-        this.clock = clock;
-        this.surveys = surveys;
+        this.everywhere = new SharedResult<>(
+                clock,
+                KEEP,
+                () -> surveys.ofAll(Service.QUALITY, ServerQuality.parser())
+                        .thenApply(all -> byKind(shardsOf(all.values()))));
+        surveys.pool(Service.QUALITY, ServerQuality.parser(), QualitySurvey::pooled);
         rpc.register(
                 Service.QUALITY.number(),
                 (_, _) -> CompletableFuture.completedFuture(ServerQuality.newBuilder()
@@ -50,31 +51,21 @@ public final class QualitySurvey {
     }
 
     /** Of the cluster, less the servers that do not answer in time. */
-    public synchronized CompletableFuture<List<Quality>> everywhere() {
-        if (latest == null || clock.monotonicNanos() - askedAtNanos > KEEP_NANOS) {
-            askedAtNanos = clock.monotonicNanos();
-            latest = surveys.ofAll(Service.QUALITY, ServerQuality.parser())
-                    .thenApply(all -> byKind(all.values().stream()
-                            .flatMap(server -> server.getShardsList().stream())
-                            .toList()));
-        }
-        return latest;
+    public CompletableFuture<List<Quality>> everywhere() {
+        return everywhere.get();
     }
 
-    /** The first server's reply becomes one sum for each kind, and the others' become empty. */
-    public static SurveyReplies pooled(SurveyReplies replies) {
-        SortedMap<String, ByteString> byServer = new TreeMap<>(replies.getByServerMap());
-        if (byServer.isEmpty()) {
-            return replies;
-        }
-        List<ShardQuality> shards = byServer.values().stream()
-                .flatMap(reply -> Futures.parse(ServerQuality.parser(), reply).getShardsList().stream())
-                .toList();
+    /** One sum for each kind. */
+    private static ByteString pooled(Collection<ServerQuality> replies) {
         ServerQuality.Builder sums = ServerQuality.newBuilder();
-        grouped(shards).values().forEach(kind -> sums.addShards(QualityPool.of(kind)));
-        byServer.replaceAll((_, _) -> ByteString.EMPTY);
-        byServer.put(byServer.firstKey(), sums.build().toByteString());
-        return SurveyReplies.newBuilder().putAllByServer(byServer).build();
+        grouped(shardsOf(replies)).values().forEach(kind -> sums.addShards(QualityPool.of(kind)));
+        return sums.build().toByteString();
+    }
+
+    private static List<ShardQuality> shardsOf(Collection<ServerQuality> replies) {
+        return replies.stream()
+                .flatMap(server -> server.getShardsList().stream())
+                .toList();
     }
 
     private static List<Quality> byKind(List<ShardQuality> shards) {

@@ -41,6 +41,7 @@ public enum Service {
     PREPARE_VERSION(70),
     QUALITY(29),
     CONTACT_TOTALS(24),
+    USAGE(79),
     /** The map's leader issues tickets, which order writes. */
     TICKETS(61),
     CIVIL_TIME(28);

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.cluster.Rpc;
@@ -29,7 +30,8 @@ import org.harbinger.index.map.wire.SurveyReplies;
 public final class Surveys {
     static final int MOST_ASKED_DIRECTLY = 32;
 
-    private static final List<Service> QUESTIONS = List.of(Service.REPORT, Service.CONTACT_TOTALS, Service.QUALITY);
+    private static final List<Service> QUESTIONS =
+            List.of(Service.REPORT, Service.CONTACT_TOTALS, Service.QUALITY, Service.USAGE);
     private static final Duration TIMEOUT = Duration.ofMillis(1_500);
 
     /** Each server that is asked may need a new connection, and the handshakes take turns. */
@@ -71,9 +73,20 @@ public final class Surveys {
         });
     }
 
-    /** Has the leader shrink a round's replies to one question before it hands them out. Every server must stay listed. */
-    public void pool(Service question, UnaryOperator<SurveyReplies> pooling) {
-        poolings.put(question, pooling);
+    /**
+     * Has the leader add up a round's replies to one question before it hands them out. The first server's reply becomes the sum,
+     * and the others' become empty.
+     */
+    public <T> void pool(Service question, Parser<T> parser, Function<Collection<T>, ByteString> sum) {
+        poolings.put(question, replies -> {
+            SortedMap<String, T> byServer = parse(replies, parser);
+            SurveyReplies.Builder pooled = SurveyReplies.newBuilder();
+            byServer.keySet()
+                    .forEach(server -> pooled.putByServer(
+                            server,
+                            server.equals(byServer.firstKey()) ? sum.apply(byServer.values()) : ByteString.EMPTY));
+            return pooled.build();
+        });
     }
 
     /** The replies that come in time, by server. Never fails. */

@@ -12,6 +12,7 @@ import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.audit.ContactTotals.Total;
+import org.harbinger.index.audit.Usage;
 import org.harbinger.index.map.Topology;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * result a second, so that no number of them adds to the traffic between servers. Thread-safe.
  */
 public final class OverviewRoute {
+    private static final int GATEWAYS_SHOWN = 5;
     private static final long KEEP_NANOS = 1_000_000_000;
 
     /** An overview lists every server, so a large cluster keeps it for longer. */
@@ -35,7 +37,9 @@ public final class OverviewRoute {
             List<QualityRoute.Brief> quality,
             List<Kind> kinds,
             List<String> silentGateways,
-            long pausedGateways) {}
+            long pausedGateways,
+            UsageRoute.Budget budget,
+            List<UsageRoute.OfGateway> busiestGateways) {}
 
     /** {@code contacts} is empty if the server did not answer. */
     record ServerOverview(String name, String state, long upMs, Map<String, Long> contacts) {}
@@ -59,14 +63,15 @@ public final class OverviewRoute {
             askedAtNanos = System.nanoTime();
             CompletableFuture<List<Quality>> quality = node.quality().everywhere();
             CompletableFuture<List<Total>> totals = node.contactTotals().gather();
-            latest = node.admin()
-                    .status()
-                    .thenCompose(status -> totals.thenCombine(quality, (all, kinds) -> combine(status, all, kinds)));
+            CompletableFuture<Usage> usage = node.usage().everywhere();
+            CompletableFuture<ClusterStatus> status = node.admin().status();
+            latest = CompletableFuture.allOf(status, totals, quality, usage)
+                    .thenApply(_ -> combine(status.join(), totals.join(), quality.join(), usage.join()));
         }
         return latest;
     }
 
-    private Overview combine(ClusterStatus status, List<Total> totals, List<Quality> kinds) {
+    private Overview combine(ClusterStatus status, List<Total> totals, List<Quality> kinds, Usage usage) {
         Topology map = node.topology();
         return new Overview(
                 status.health(),
@@ -80,7 +85,11 @@ public final class OverviewRoute {
                         .map(kind -> kind.withMaxAgeSeconds(map.maxAgeSeconds(kind.name())))
                         .toList(),
                 status.silentGateways(),
-                map.gateways().stream().filter(Gateway::paused).count());
+                map.gateways().stream().filter(Gateway::paused).count(),
+                UsageRoute.Budget.of(usage),
+                UsageRoute.OfGateway.busiestFirst(map, usage)
+                        .limit(GATEWAYS_SHOWN)
+                        .toList());
     }
 
     private static ServerOverview describe(ClusterStatus.ServerStatus server, List<Total> totals) {

@@ -1,0 +1,73 @@
+# Prometheus alert rules for a cluster that is scraped as the job "harbinger". docs/monitoring.md says what to do about each.
+groups:
+  - name: harbinger
+    rules:
+      - alert: HarbingerImpaired
+        expr: max(harbinger_cluster_health) == 2
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: Some writes fail or some answers are incomplete}
+
+      # Only the map's leader shows the cluster's health.
+      - alert: HarbingerNoLeader
+        expr: absent(harbinger_cluster_health)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: No server leads the cluster}
+
+      - alert: HarbingerDegraded
+        expr: max(harbinger_cluster_health) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: The cluster has less to spare than usual}
+
+      - alert: HarbingerServerDown
+        expr: up{job="harbinger"} == 0 or harbinger_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not serving"}
+
+      - alert: HarbingerDiskFull
+        expr: harbinger_disk_full == 1
+        labels: {severity: critical}
+        annotations: {summary: "The disk of {{ $labels.instance }} takes no writes"}
+
+      - alert: HarbingerIncompleteAnswers
+        expr: >
+          sum(rate(harbinger_answers_incomplete_total[5m]))
+          > 0.001 * sum(rate(harbinger_http_requests_seconds_count{path="/v1/search"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Over 0.1% of searches get an incomplete answer}
+
+      - alert: HarbingerSearchesRefused
+        expr: >
+          sum(rate(harbinger_http_requests_seconds_count{path="/v1/search", status=~"429|5.."}[5m]))
+          > 0.01 * sum(rate(harbinger_http_requests_seconds_count{path="/v1/search"}[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Over 1% of searches are refused}
+
+      - alert: HarbingerGatewaySilent
+        expr: max by (gateway) (harbinger_gateway_silent) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.gateway }} does not answer"}
+
+      - alert: HarbingerGatewayBusy
+        expr: sum by (gateway) (harbinger_gateway_load) > 0.6
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Gateway {{ $labels.gateway }} is near its capacity"}
+
+      - alert: HarbingerSensorsSilent
+        expr: sum by (kind) (harbinger_sensors_silent) > 0.05 * sum by (kind) (harbinger_quality{figure="sensors"})
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of {{ $labels.kind }} sensors do not answer"}
+
+      - alert: HarbingerBudgetsSpent
+        expr: sum by (kind) (harbinger_sensors_spent) > 0.05 * sum by (kind) (harbinger_quality{figure="sensors"})
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of {{ $labels.kind }} sensors have no reads left"}

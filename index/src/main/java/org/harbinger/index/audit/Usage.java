@@ -1,0 +1,58 @@
+package org.harbinger.index.audit;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.harbinger.index.audit.wire.UsageCount;
+import org.harbinger.index.audit.wire.UsageCount.Figure;
+
+/** Counts of usage, added up by figure and name. Immutable. */
+public final class Usage {
+    private final Map<Figure, SortedMap<String, UsageCount>> sums = new EnumMap<>(Figure.class);
+    private final boolean complete;
+
+    Usage(List<UsageCount> counts, boolean complete) {
+        this.complete = complete;
+        for (UsageCount count : counts) {
+            sums.computeIfAbsent(count.getFigure(), _ -> new TreeMap<>()).merge(count.getName(), count, Usage::sum);
+        }
+    }
+
+    private static UsageCount sum(UsageCount one, UsageCount other) {
+        return one.toBuilder()
+                .setTotal(one.getTotal() + other.getTotal())
+                .setPerS(one.getPerS() + other.getPerS())
+                .build();
+    }
+
+    /** False if a server did not answer, so that its counts are missing. */
+    public boolean isComplete() {
+        return complete;
+    }
+
+    /** In order of name. */
+    public Collection<UsageCount> each(Figure figure) {
+        return Collections.unmodifiableCollection(byName(figure).values());
+    }
+
+    /** Zero if nothing was counted. */
+    public UsageCount of(Figure figure, String name) {
+        return byName(figure).getOrDefault(name, UsageCount.getDefaultInstance());
+    }
+
+    public UsageCount ofAll(Figure figure) {
+        return each(figure).stream().reduce(UsageCount.getDefaultInstance(), Usage::sum);
+    }
+
+    List<UsageCount> counts() {
+        return sums.values().stream().flatMap(named -> named.values().stream()).toList();
+    }
+
+    private SortedMap<String, UsageCount> byName(Figure figure) {
+        return sums.getOrDefault(figure, Collections.emptySortedMap());
+    }
+}
