@@ -70,4 +70,7 @@ A clock that was put right and one that was set back leave the same record, so a
 it goes by the wall clock at once, and drops the dates. That is also what a step back costs it while it runs. The seed passes again. The tests that asked a lone server for true ages now ask three servers,
 and a lone one must give no age. Three servers that all booted ahead alike still carry the wrong time for 15 minutes, which only makes ages too old.
 
+**An independent check** found that ten restarts, each with the clock 0.9 s back, gave an age of 73 s for a true 82: steps under 2 s were ignored, and added up. Every step is now made up.
+It also found that each restart begins the 15 minutes again, so three servers that restart every 12 minutes keep the old time. Their ages stay true, so that was left.
+
 **Tests.** `ClockAcrossRestartTest`, and the former expected failure. The older tests of a start with a clock that is behind now reboot the machine, since they would otherwise pass for this reason alone. So does the burn, half of the time.

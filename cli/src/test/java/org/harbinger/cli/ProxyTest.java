@@ -68,6 +68,13 @@ class ProxyTest {
     void theNginxRecipeServesPagesAndCommandsUnderItsPath() throws Exception {
         nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
 
+        String next = Json.MAPPER
+                .readTree(get("/sensors" + SEARCH).body())
+                .path("next")
+                .asString();
+
+        assertThat(Json.MAPPER.readTree(get(next).body()).path("page_rows").asInt())
+                .isEqualTo(1);
         try (var client = HarbingerClient.to("http://" + address + "/sensors/").build()) {
             assertThat(client.operator(server.token).deleteSensor("d0").join()).isTrue();
         }
@@ -87,6 +94,16 @@ class ProxyTest {
         assertThat(ask("OPTIONS", server.url + "/readyz").statusCode()).isEqualTo(200);
         assertThat(ask("OPTIONS", server.url + "/readyz?caught_up=perhaps").statusCode())
                 .isEqualTo(400);
+    }
+
+    @Test
+    void aPrefixThatIsNoPlainPathIsRefused() throws Exception {
+        for (String prefix : List.of("//elsewhere.example", "/a\"b", "sensors", "/\\elsewhere")) {
+            HttpResponse<String> reply = ask("GET", server.url + SEARCH, "X-Forwarded-Prefix", prefix);
+
+            assertThat(reply.statusCode()).isEqualTo(400);
+            assertThat(reply.body()).contains("X-Forwarded-Prefix");
+        }
     }
 
     @Test

@@ -69,9 +69,11 @@ final class JsonSyntax implements AnswerSyntax {
     private final Query query;
     private final Projection shown;
     private final int fieldBits;
+    private final String linkPrefix;
     private int rowCount;
 
-    JsonSyntax(Format format, Query query) {
+    JsonSyntax(Format format, Query query, String linkPrefix) {
+        this.linkPrefix = linkPrefix;
         this.geo = format == Format.GEOJSON;
         this.lats = new Degrees(geo ? COMMA : LAT);
         this.lons = new Degrees(geo ? NOTHING : LON);
@@ -256,6 +258,10 @@ final class JsonSyntax implements AnswerSyntax {
         if (answer.nextCursor() == null) {
             return "null";
         }
-        return '"' + SearchUrl.of(query.withCursor(answer.nextCursor())) + (geo ? "&format=geojson" : "") + '"';
+        return '"'
+                + linkPrefix
+                + SearchUrl.of(query.withCursor(answer.nextCursor()))
+                + (geo ? "&format=geojson" : "")
+                + '"';
     }
 }

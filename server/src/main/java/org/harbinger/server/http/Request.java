@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.zip.Checksum;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Loop;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that has been matched to a {@link Route} and let in. */
 public final class Request {
+    private static final AsciiString PREFIX = AsciiString.cached("x-forwarded-prefix");
+
+    /** It needs no escaping in JSON, and cannot make a link lead to another host. */
+    private static final Pattern PLAIN_PATH = Pattern.compile("(?!.*//)/[\\w.~%/-]{0,200}");
+
     private final String caller;
     private final HttpHeaders headers;
     private final Parameters parameters;
@@ -56,6 +63,16 @@ public final class Request {
 
     public Parameters parameters() {
         return parameters;
+    }
+
+    /** The path under which a proxy serves this API, for links to start with. Empty if there is none. */
+    public String linkPrefix() {
+        String prefix = headers.get(PREFIX, "");
+        if (prefix.isEmpty()) {
+            return "";
+        }
+        Refusal.require(PLAIN_PATH.matcher(prefix).matches(), "X-Forwarded-Prefix", "must be a path such as /sensors");
+        return prefix.endsWith("/") ? prefix.substring(0, prefix.length() - 1) : prefix;
     }
 
     /** What stood in the place of the route's <code>{placeholder}</code>. */
