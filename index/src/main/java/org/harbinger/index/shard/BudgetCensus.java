@@ -26,11 +26,12 @@ public final class BudgetCensus {
     }
 
     private static List<UsageCount> of(Group group) {
-        return group.machine() instanceof ShardMachine shard
-                        && shard.contents() instanceof Contents contents
-                        && shard.prober() instanceof Prober prober
-                ? of(contents, prober.tickMillis())
-                : List.of();
+        if (!(group.machine() instanceof ShardMachine shard)) {
+            return List.of();
+        }
+        Contents contents = shard.contents();
+        Prober prober = shard.prober();
+        return contents == null || prober == null ? List.of() : of(contents, prober.tickMillis());
     }
 
     private static List<UsageCount> of(Contents contents, long tickMillis) {
