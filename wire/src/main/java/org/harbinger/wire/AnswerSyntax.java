@@ -11,12 +11,16 @@ import org.harbinger.api.Rows;
 interface AnswerSyntax {
     void open(Bytes out, int rowCount);
 
-    void rejected(Bytes out, Rows rows, int row, boolean first);
+    /**
+     * Writes some of the rows that a part of {@code order} names, and returns the index of the first that it left. It writes at least
+     * one, unless {@code out} has {@code untilBytes}, and stops when it has.
+     */
+    int rejected(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes);
 
     void openCandidates(Bytes out);
 
-    /** {@code verifiedForMillis} means something only for a verified row. */
-    void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first);
+    /** As {@link #rejected}. A verified row's life counts from {@code arrivedNanos}. */
+    int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos);
 
     /** {@code countedForMillis} is how long the verified matches last that no row gives a time for, if there are any. */
     void close(Bytes out, Answer answer, OptionalLong countedForMillis);

@@ -46,12 +46,12 @@ final class BinarySyntax extends FramedSyntax {
     }
 
     @Override
-    public void rejected(Bytes out, Rows rows, int row, boolean first) {
+    void rejected(Bytes out, Rows rows, int row) {
         out.resize(startRow(out, rows, row, Label.REJECTED.ordinal()));
     }
 
     @Override
-    public void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first) {
+    void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
         if (!aged.get(row)) {
             aged.set(row);
             ages.reserve(Integer.BYTES);
@@ -84,7 +84,7 @@ final class BinarySyntax extends FramedSyntax {
         byte[] bytes = out.array();
         int at = out.size();
         bytes[at] = (byte) flags;
-        bytes[at + 1] = (byte) (rows.idEnd(row) - rows.idStart(row));
+        bytes[at + 1] = (byte) rows.idBytes(row);
         return putInt(bytes, rows.copyId(row, bytes, at + 2), Float.floatToRawIntBits(rows.probability(row)));
     }
 

@@ -31,6 +31,30 @@ abstract class FramedSyntax implements AnswerSyntax {
 
     private final CRC32C sentChecksum = new CRC32C();
 
+    abstract void rejected(Bytes out, Rows rows, int row);
+
+    @Override
+    public int rejected(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes) {
+        int next = from;
+        while (next < to && out.size() < untilBytes) {
+            rejected(out, rows, order[next++]);
+        }
+        return next;
+    }
+
+    /** {@code verifiedForMillis} means something only for a verified row. */
+    abstract void candidate(Bytes out, Rows rows, int row, long verifiedForMillis);
+
+    @Override
+    public int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos) {
+        int next = from;
+        while (next < to && out.size() < untilBytes) {
+            int row = order[next++];
+            candidate(out, rows, row, (rows.verifiedUntilNanos(row) - arrivedNanos) / 1_000_000);
+        }
+        return next;
+    }
+
     @Override
     public void openCandidates(Bytes out) {}
 

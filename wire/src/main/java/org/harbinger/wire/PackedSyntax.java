@@ -60,12 +60,12 @@ final class PackedSyntax extends FramedSyntax {
     }
 
     @Override
-    public void rejected(Bytes out, Rows rows, int row, boolean first) {
+    void rejected(Bytes out, Rows rows, int row) {
         startRow(out, rows, row, Label.REJECTED.ordinal());
     }
 
     @Override
-    public void candidate(Bytes out, Rows rows, int row, long verifiedForMillis, boolean first) {
+    void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
         boolean hasReading = shown.has(Field.READING) && rows.hasReading(row);
         long lat = billionths(rows.lat(row)) - baseLat;
         long lon = billionths(rows.lon(row)) - baseLon;
@@ -116,7 +116,7 @@ final class PackedSyntax extends FramedSyntax {
     private void startRow(Bytes out, Rows rows, int row, int flags) {
         out.reserve(MAX_ROW_BYTES);
         out.putByte(flags);
-        out.putByte(rows.idEnd(row) - rows.idStart(row));
+        out.putByte(rows.idBytes(row));
         out.resize(rows.copyId(row, out.array(), out.size()));
         if (shown.has(Field.PROBABILITY)) {
             float probability = rows.probability(row);

@@ -87,11 +87,6 @@ record Columns(
         CELL.setRelease(hot, slot * STRIDE + STATE, (hot[slot * STRIDE + STATE] & ~(long) mask) | bits);
     }
 
-    /** A number that changes with each reading, and when the sensor goes out of service or comes back. */
-    static int version(long state) {
-        return ((int) (state >>> 32) << 16) | ((int) state & SensorTable.OUT_OF_SERVICE);
-    }
-
     /** One word of a slot's line, without the lock. */
     long word(int slot, int field) {
         return hot[slot * STRIDE + field];
@@ -110,12 +105,13 @@ record Columns(
         return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
-    /** Copies each slot's line. All but its ledger is as of one moment. A frozen or removed slot shows no reading. */
-    void copyLines(int[] slots, int from, int to, long[] out) {
+    /** Copies the lines of some slots. All of a line but its ledger is as of one moment. A frozen or removed slot shows no reading. */
+    long[] copyLines(int firstSlot, int count) {
+        long[] out = new long[count * STRIDE];
         long[] lines = hot;
-        for (int i = from; i < to; i++) {
-            int at = slots[i] * STRIDE;
-            int copy = (i - from) * STRIDE;
+        for (int i = 0; i < count; i++) {
+            int at = (firstSlot + i) * STRIDE;
+            int copy = i * STRIDE;
             while (!copyLine(lines, at, out, copy)) {
                 Thread.onSpinWait();
             }
@@ -123,6 +119,7 @@ record Columns(
                 Arrays.fill(out, copy + VALUE, copy + FULL_AT, 0);
             }
         }
+        return out;
     }
 
     /** False if the line was being written. */

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Area;
-import org.harbinger.api.Rows;
+import org.harbinger.api.RowTile;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.junit.jupiter.api.Test;
@@ -87,12 +87,10 @@ class SensorTableTest {
                 table.setReading(slot, (double) n, n, n, n);
             }
         });
-        RowReader reader = table.reader();
         int torn = 0;
         while (writer.isAlive()) {
-            reader.read(new int[] {slot}, 0, 1);
-            Rows rows = new Rows(1);
-            reader.addTo(rows, 0, 1);
+            RowReader reader = table.read(slot, 1);
+            RowTile rows = reader.toTile(() -> {});
             long tick = reader.sentTickMillis(0);
             torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
         }

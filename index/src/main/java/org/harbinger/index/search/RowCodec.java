@@ -38,9 +38,9 @@ final class RowCodec {
     private RowCodec() {}
 
     static ByteString encode(Rows rows, Rejected rejected, long fromNanos) {
-        int bytes = Integer.BYTES + rows.size() * MOST_FIXED_BYTES + rows.idStart(rows.size());
+        int bytes = Integer.BYTES + rows.size() * MOST_FIXED_BYTES;
         for (int row = 0; row < rows.size(); row++) {
-            bytes += textBytes(rows, row);
+            bytes += rows.idBytes(row) + textBytes(rows, row);
         }
         ByteBuffer out =
                 ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN).position(Integer.BYTES);
@@ -64,7 +64,7 @@ final class RowCodec {
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated above, so it starts where its array does.
     private static void putStart(ByteBuffer out, Rows rows, int row, int parts) {
-        out.put((byte) (rows.label(row).ordinal() | parts)).put((byte) (rows.idEnd(row) - rows.idStart(row)));
+        out.put((byte) (rows.label(row).ordinal() | parts)).put((byte) rows.idBytes(row));
         out.position(rows.copyId(row, out.array(), out.position())).putFloat(rows.probability(row));
         if ((parts & PLACE) != 0) {
             out.putDouble(rows.lat(row)).putDouble(rows.lon(row)).putDouble(rows.distanceMeters(row));

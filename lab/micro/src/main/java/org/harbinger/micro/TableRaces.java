@@ -1,5 +1,6 @@
 package org.harbinger.micro;
 
+import org.harbinger.api.RowTile;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -52,10 +53,8 @@ public final class TableRaces {
 
         @Actor
         public void read(JJJJ_Result seen) {
-            RowReader sensor = table.reader();
-            sensor.read(new int[] {0}, 0, 1);
-            Rows rows = new Rows(1);
-            sensor.addTo(rows, 0, 1);
+            RowReader sensor = table.read(0, 1);
+            RowTile rows = sensor.toTile(() -> {});
             seen.r1 = (long) rows.value(0);
             seen.r2 = rows.seq(0);
             seen.r3 = rows.takenAtMillis(0);
