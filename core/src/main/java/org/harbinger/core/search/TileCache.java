@@ -3,6 +3,7 @@ package org.harbinger.core.search;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,9 +74,9 @@ public final class TileCache {
 
     /** Counts a tile at its present size, if it is still kept, and evicts what no longer fits. */
     private synchronized void weigh(@Nullable Shelf shelf, int number) {
-        if (shelf != null
-                && shelf.get(number) instanceof SensorTile tile
-                && shelf.entries[number] instanceof Entry entry) {
+        SensorTile tile = shelf == null ? null : shelf.get(number);
+        if (shelf != null && tile != null) {
+            Entry entry = Objects.requireNonNull(shelf.entries[number]);
             long bytes = tile.heapBytes();
             usedBytes += bytes - entry.bytes;
             entry.bytes = bytes;
@@ -89,7 +90,8 @@ public final class TileCache {
     private void passHead(boolean maySpare) {
         Entry head = queue.remove();
         Shelf shelf = head.shelf.get();
-        if (maySpare && shelf != null && shelf.tiles[head.number] instanceof SensorTile tile && tile.used) {
+        SensorTile tile = shelf == null ? null : shelf.get(head.number);
+        if (maySpare && tile != null && tile.used) {
             tile.used = false;
             queue.add(head);
             return;

@@ -18,6 +18,7 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.plan.wire.ShardQuality;
+import org.harbinger.core.search.TileCache;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.audit.QualitySurvey;
@@ -57,6 +58,7 @@ public final class Shards {
     private final QualitySurvey quality;
     private final QueryRelay relay;
     private final ShiftAlerts alerts;
+    private final TileCache tiles;
     private final AtomicBoolean tidying = new AtomicBoolean();
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
@@ -65,6 +67,7 @@ public final class Shards {
         this.rpc = rpc;
         this.replicas = replicas;
         this.topology = topology;
+        this.tiles = new TileCache(TileCache.limitBytesFor(host.heapBytes()));
         this.port = new GatewayPort(host.network());
         this.beats = host.loops().stream()
                 .map(loop -> new Beat(loop, host.clock(), 0))
@@ -161,6 +164,10 @@ public final class Shards {
 
     void endTidying() {
         tidying.set(false);
+    }
+
+    public TileCache tiles() {
+        return tiles;
     }
 
     boolean isShortOfHeap() {

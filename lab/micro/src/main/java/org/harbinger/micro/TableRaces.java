@@ -1,13 +1,12 @@
 package org.harbinger.micro;
 
-import org.harbinger.api.RowTile;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Area;
-import org.harbinger.api.Rows;
+import org.harbinger.api.RowTile;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.NarrowColumn;

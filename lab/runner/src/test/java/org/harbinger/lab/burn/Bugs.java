@@ -205,10 +205,13 @@ public final class Bugs {
 
     /** Evidence is shown as half as old as it is. */
     public static final class AgeHalved {
-
-        @Replaces(call = "Rows.setForecast", in = "core.search.Labeller")
-        public static void setForecast(Rows rows, int row, float probability, int ageSeconds) {
-            rows.setForecast(row, probability, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
+        @Replaces(call = "Rows.withoutSparseTiles", in = "core.search.Labeller")
+        public static Rows finish(Rows rows) {
+            for (int row = 0; row < rows.size(); row++) {
+                int ageSeconds = rows.ageSeconds(row);
+                rows.setAgeSeconds(row, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
+            }
+            return rows.withoutSparseTiles();
         }
 
         private AgeHalved() {}

@@ -6,6 +6,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,8 @@ class PlantedBugTest {
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.EndlessLease.class, Drill.CUT_OFF, "monotonic"),
                 arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"),
+                arguments(TileRaces.StaleTile.class, Drill.CALM, "monotonic"),
+                arguments(TileRaces.VersionRaisedTooSoon.class, Drill.CALM, "labels"),
                 arguments(Bugs.PushNumbersForgotten.class, Drill.UPLINKS, "monotonic"),
                 arguments(Bugs.PushAcknowledgedAndDropped.class, Drill.UPLINKS, "durability"),
                 arguments(Bugs.AttributesDropped.class, Drill.EDITS, "durability"),
@@ -53,8 +56,22 @@ class PlantedBugTest {
 
     @ParameterizedTest
     @MethodSource("bugs")
-    @SuppressWarnings("unchecked") // The other loader's Drill is a different class with the same interface.
     void aPlantedBugIsCaught(Class<?> bug, Drill drill, String promise) throws ReflectiveOperationException {
+        Map<String, Long> violations = violationsWith(bug, drill);
+
+        assertThat(violations.get(promise))
+                .as("violations of %s among %s", promise, violations)
+                .isPositive();
+    }
+
+    @Test
+    void theProductKeepsEveryPromiseWhenSearchesRunInsideWrites() throws ReflectiveOperationException {
+        assertThat(violationsWith(TileRaces.Preempted.class, Drill.CALM).values())
+                .containsOnly(0L);
+    }
+
+    @SuppressWarnings("unchecked") // The other loader's Drill is a different class with the same interface.
+    private static Map<String, Long> violationsWith(Class<?> bug, Drill drill) throws ReflectiveOperationException {
         BuggyBuild build = new BuggyBuild(bug);
         Object buggyDrill =
                 build.loadClass(Drill.class.getName()).getField(drill.name()).get(null);
@@ -64,8 +81,6 @@ class PlantedBugTest {
         assertThat(build.isPlanted())
                 .as("the product still has the calls that the bug replaces")
                 .isTrue();
-        assertThat(violations.get(promise))
-                .as("violations of %s among %s", promise, violations)
-                .isPositive();
+        return violations;
     }
 }

@@ -1,0 +1,137 @@
+package org.harbinger.micro;
+
+import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
+import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
+
+import org.harbinger.api.Area;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.RowTile;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.search.Scope;
+import org.harbinger.core.search.ShardSearch;
+import org.harbinger.core.table.SensorTable;
+import org.openjdk.jcstress.annotations.Actor;
+import org.openjdk.jcstress.annotations.Arbiter;
+import org.openjdk.jcstress.annotations.JCStressTest;
+import org.openjdk.jcstress.annotations.Outcome;
+import org.openjdk.jcstress.annotations.State;
+import org.openjdk.jcstress.infra.results.I_Result;
+import org.openjdk.jcstress.infra.results.JJ_Result;
+
+/** What searches may see of the tiles that they share, while the table's writer is at work. */
+public final class TileRaces {
+    private static final Query ALL = Query.of("k", Area.EVERYWHERE, Range.atLeast(0), Mode.RELIABLE);
+    private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
+
+    private TileRaces() {}
+
+    /** A shard of one sensor, whose reading has the number 1. */
+    private static final class Shard implements ShardSearch.Odds {
+        private final SensorTable table = new SensorTable(1);
+        private final ShardSearch search = new ShardSearch(table, this);
+
+        Shard() {
+            table.setReading(table.add(Sensor.of("s", "k", "g", 1, 1), 1), 1, 1, 1, 1);
+            table.publish();
+        }
+
+        void writeSecondReading() {
+            table.setReading(0, 2, 2, 2, 2);
+        }
+
+        long searchSeq() {
+            search.scope(ALL, Town.NOW_MILLIS, SCOPE.get());
+            return search.label(ALL, SCOPE.get(), Town.VOUCH).seq(0);
+        }
+
+        @Override
+        public void probabilities(int[] slots, int from, int to, Range range, long atMillis, float[] out) {}
+
+        @Override
+        public long lastReadMillis(int slot) {
+            return 1;
+        }
+
+        @Override
+        public boolean isStuck(int slot) {
+            return false;
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"1, 2", "2, 2"},
+            expect = ACCEPTABLE,
+            desc = "Once the write is over, searches see it")
+    @Outcome(expect = FORBIDDEN, desc = "A tile that was built during the write hides it")
+    @State
+    public static class ATileNeverOutlivesAWrite {
+        private final Shard shard = new Shard();
+
+        @Actor
+        public void write() {
+            shard.writeSecondReading();
+        }
+
+        @Actor
+        public void build(JJ_Result seen) {
+            seen.r1 = shard.searchSeq();
+        }
+
+        @Arbiter
+        public void searchAfterwards(JJ_Result seen) {
+            seen.r2 = shard.searchSeq();
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"1, 1", "1, 2", "2, 2"},
+            expect = ACCEPTABLE,
+            desc = "The number stays or rises")
+    @Outcome(expect = FORBIDDEN, desc = "Another search's older tile took the place of a newer one")
+    @State
+    public static class ANumberNeverGoesBack {
+        private final Shard shard = new Shard();
+
+        @Actor
+        public void write() {
+            shard.writeSecondReading();
+        }
+
+        @Actor
+        public void build() {
+            shard.searchSeq();
+        }
+
+        @Actor
+        public void searchTwice(JJ_Result seen) {
+            seen.r1 = shard.searchSeq();
+            seen.r2 = shard.searchSeq();
+        }
+    }
+
+    @JCStressTest
+    @Outcome(
+            id = {"-1", "7"},
+            expect = ACCEPTABLE,
+            desc = "No text yet, or all of it")
+    @Outcome(expect = FORBIDDEN, desc = "A text before its bytes")
+    @State
+    public static class ATextIsSeenWhole {
+        private final RowTile tile = RowTile.toShare(0, 0, () -> {});
+
+        @Actor
+        public void spell() {
+            tile.keepText(new byte[] {3, 4});
+        }
+
+        @Actor
+        public void read(I_Result seen) {
+            byte[] text = tile.text();
+            seen.r1 = text == null ? -1 : text[0] + text[1];
+        }
+    }
+}
