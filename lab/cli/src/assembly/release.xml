@@ -33,7 +33,7 @@
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
-        <include>deploy/*</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/*</include>
         <include>lab/README.md</include>

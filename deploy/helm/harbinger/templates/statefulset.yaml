@@ -1,0 +1,95 @@
+{{- $name := .Release.Name }}
+{{- $domain := printf "%s-peers.%s.svc" $name .Release.Namespace -}}
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+spec:
+  serviceName: {{ $name }}-peers
+  replicas: {{ .Values.servers }}
+  # No server is ready until most are running.
+  podManagementPolicy: Parallel
+  # Time for a restarted server to catch up, before the next is stopped.
+  minReadySeconds: 60
+  selector:
+    matchLabels: {{- include "harbinger.labels" . | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "harbinger.labels" . | nindent 8 }}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch
+        seccompProfile: {type: RuntimeDefault}
+      affinity:
+        # Two servers on one machine would fail together.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "harbinger.labels" . | nindent 18 }}
+      containers:
+        - name: index
+          image: {{ required "Name your image, with --set image=..." .Values.image | quote }}
+          args:
+            - index
+            - --name=$(POD)
+            - --data=/data/server
+            - --credentials=/credentials
+            - --address=$(POD).{{ $domain }}:7400
+            - --http=0.0.0.0:8080
+            - --threads={{ .Values.cores }}
+            # At most three, so that adding servers does not restart the others.
+            {{- range until (min 3 .Values.servers | int) }}
+            - --seed={{ $name }}-{{ . }}={{ $name }}-{{ . }}.{{ $domain }}:7400
+            {{- end }}
+            {{- range .Values.options }}
+            - {{ quote . }}
+            {{- end }}
+          env:
+            - name: POD
+              valueFrom:
+                fieldRef: {fieldPath: metadata.name}
+            - name: JAVA_OPTS
+              value: -Xmx{{ .Values.heap }}
+          ports:
+            - {name: peers, containerPort: 7400}
+            - {name: http, containerPort: 8080}
+          readinessProbe:
+            httpGet: {path: /readyz, port: http}
+            periodSeconds: 2
+          resources:
+            requests:
+              cpu: {{ quote .Values.cores }}
+              memory: {{ .Values.memory }}
+            limits:
+              memory: {{ .Values.memory }}
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: {drop: [ALL]}
+          volumeMounts:
+            - {name: data, mountPath: /data}
+            - {name: credentials, mountPath: /credentials, readOnly: true}
+            - {name: scratch, mountPath: /tmp}
+      volumes:
+        - name: credentials
+          secret:
+            secretName: {{ .Values.credentialsSecret }}
+            defaultMode: 0440
+        - name: scratch
+          emptyDir: {}
+  volumeClaimTemplates:
+    - metadata:
+        name: data
+      spec:
+        accessModes: [ReadWriteOnce]
+        {{- with .Values.storageClass }}
+        storageClassName: {{ . }}
+        {{- end }}
+        resources:
+          requests:
+            storage: {{ .Values.disk }}
