@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import org.harbinger.api.Kind;
+import org.harbinger.core.search.ForecastTime;
 
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */
 final class ModelRows {
@@ -43,6 +44,11 @@ final class ModelRows {
         }
     }
 
+    /** How many slots there is room for. */
+    int slots() {
+        return pages.length * PAGE_SLOTS;
+    }
+
     /** Writer thread only. It needs no lock, since readers write nothing but curves. */
     byte[] export(int slot) {
         return SensorModel.wrap(kind, pages[slot / PAGE_SLOTS].bytes, startOf(slot));
@@ -77,6 +83,11 @@ final class ModelRows {
         final Predictor predictor;
         final Curve curve;
         final Follower follower;
+        final Sketch sketch = new Sketch(kind);
+        /** A curve for a later time. It must not take the place of the row's, which the next query about now needs. */
+        private final ByteBuffer laterCurve = ByteBuffer.allocate(rowBytes - modelBytes);
+
+        private int laterSlot = -1;
 
         private Desk(Scale scale) {
             model = new SensorModel(kind);
@@ -111,17 +122,22 @@ final class ModelRows {
 
         void forgetCurve(int slot) {
             row(slot, modelBytes).putInt(NO_CURVE);
+            laterSlot = -1;
         }
 
-        /** After {@link #loadLast}, loads the curve that covers a moment, and makes it if the row holds another. */
-        void loadCurve(int slot, long timeMillis, KindModel kindModel) {
-            int stride = Curve.strideAt(track.ageMillis(timeMillis));
-            if (row(slot, modelBytes).getInt() != stride) {
+        /** After {@link #loadLast}, loads the curve that covers the time asked about, and makes it if none is kept. */
+        void loadCurve(int slot, ForecastTime time, KindModel kindModel) {
+            int stride = Curve.strideAt(track.ageMillis(time.atMillis()));
+            boolean inRow = stride == Curve.strideAt(track.ageMillis(time.nowMillis()));
+            ByteBuffer kept = inRow ? row(slot, modelBytes) : laterCurve.rewind();
+            int start = kept.position();
+            if (kept.getInt(start) != stride || (!inRow && laterSlot != slot)) {
                 load(slot);
                 predictor.predict(kindModel, stride);
-                curve.write(row(slot, modelBytes));
+                curve.write(kept.position(start));
+                laterSlot = inRow ? laterSlot : slot;
             }
-            curve.read(row(slot, modelBytes));
+            curve.read(kept.position(start));
         }
     }
 }

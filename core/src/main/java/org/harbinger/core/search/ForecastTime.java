@@ -17,6 +17,11 @@ public record ForecastTime(long nowMillis, long atMillis) {
         return new ForecastTime(nowMillis, nowMillis);
     }
 
+    /** How far ahead it asks, to the nearest second. */
+    public int leadSeconds() {
+        return (int) ((atMillis - nowMillis + 500) / 1000);
+    }
+
     /** A reading can verify a match only for the present. */
     public boolean isNow() {
         return atMillis == nowMillis;

@@ -1,0 +1,66 @@
+package org.harbinger.core.forecast;
+
+import java.util.Arrays;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.search.ForecastTime;
+
+/** The chances that a shard states in its answers, from one {@link SketchCache} for now and one for later. Any thread may ask. */
+final class CachedChances {
+    private final Kind kind;
+    private final Latest latest;
+    private final Chances chances;
+    private final SketchCache present;
+    private final SketchCache ahead;
+    private final RecentEdges asked = new RecentEdges();
+
+    CachedChances(Kind kind, ModelRows rows, Latest latest, Chances chances, Onset onset) {
+        this.kind = kind;
+        this.latest = latest;
+        this.chances = chances;
+        present = new SketchCache(kind.family(), rows, latest, chances, new Horizon.Present(chances, onset));
+        ahead = new SketchCache(kind.family(), rows, latest, chances, new Horizon.Ahead(chances));
+    }
+
+    /** As {@link Forecaster#probabilities}. */
+    void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
+        Edges edges = Edges.of(kind, range);
+        if (edges.low() >= edges.high() || !(edges.hasLow() || edges.hasHigh())) {
+            float sure = Chances.doubted(edges.low() <= kind.min() && edges.high() > kind.max() ? 1 : 0);
+            for (int i = from; i < to; i++) {
+                out[i] = latest.millis(slots[i]) == Track.NEVER ? Float.NaN : sure;
+            }
+            return;
+        }
+        for (double edge : edges.inside()) {
+            asked.note(edge);
+        }
+        (time.isNow() ? present : ahead).probabilities(slots, from, to, edges, time, out);
+    }
+
+    /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */
+    void test(Desk desk, int slot, double value, long timeMillis) {
+        double[] edges = asked.all().clone();
+        int count = 0;
+        for (double edge : edges) {
+            if (present.wasAsked(desk, slot, edge) || ahead.wasAsked(desk, slot, edge)) {
+                edges[count++] = edge;
+            }
+        }
+        if (count > 0) {
+            chances.test(desk, slot, Arrays.copyOf(edges, count), value, timeMillis);
+        }
+    }
+
+    /** Hold the slot's lock. */
+    void forget(int slot) {
+        present.forget(slot);
+        ahead.forget(slot);
+    }
+
+    void clear() {
+        present.clear();
+        ahead.clear();
+    }
+}

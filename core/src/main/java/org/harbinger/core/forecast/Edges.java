@@ -1,0 +1,30 @@
+package org.harbinger.core.forecast;
+
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+
+/**
+ * A range as two edges. Its chance is that of being at least at the first, less that of being at least at the second.
+ *
+ * @param low the least value in the range
+ * @param high the least value above the range
+ * @param hasLow whether a value of the kind can lie on either side of {@code low}
+ */
+record Edges(double low, double high, boolean hasLow, boolean hasHigh) {
+    static Edges of(Kind kind, Range range) {
+        boolean whole = kind.family() != Family.CONTINUOUS;
+        double low = whole ? Math.ceil(range.min()) : range.min();
+        double high = whole ? Math.floor(range.max()) + 1 : Math.nextUp(range.max());
+        return new Edges(low, high, isInside(kind, low), isInside(kind, high));
+    }
+
+    private static boolean isInside(Kind kind, double edge) {
+        return edge > kind.min() && edge <= kind.max();
+    }
+
+    /** Those of the two that are inside. */
+    double[] inside() {
+        return hasLow && hasHigh ? new double[] {low, high} : new double[] {hasLow ? low : high};
+    }
+}

@@ -1,0 +1,107 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
+import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.forecast.SketchTable.Timing;
+import org.harbinger.core.search.ForecastTime;
+
+/**
+ * Which times a {@link SketchCache} forecasts, and for how long it keeps the result. Each method takes a desk on which
+ * {@link Chances#load} has put the sensor as of now, and the outlook which that returned.
+ */
+sealed interface Horizon {
+    /** A sketch is kept this long at most: as its district turns, once that has moved, and for the weather's sake. */
+    int CHANGING_SECONDS = 4;
+
+    int MOVED_SECONDS = 60;
+    int CALM_SECONDS = 240;
+
+    /** How many times a sketch has. */
+    int times();
+
+    /** The timing of a sketch that is made now. */
+    Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis);
+
+    /** The chance of being at least at an edge, at one of the times. It holds until the desk is used again. */
+    Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time);
+
+    /** The timing of a sketch whose chances are known. */
+    Timing shortened(Timing timing, Sketch sketch, long nowMillis);
+
+    private static int lifeSeconds(Outlook outlook) {
+        return outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS;
+    }
+
+    /** For queries about now: the two ends of the straight part of the forecast from now on. */
+    record Present(Chances chances, Onset onset) implements Horizon {
+        /** An unsure forecast is the one that other sensors' readings change most. */
+        private static final int UNSURE_SECONDS = 20;
+
+        private static final float UNSURE_VARIANCE = 0.05f;
+
+        @Override
+        public int times() {
+            return 2;
+        }
+
+        @Override
+        public Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis) {
+            long ageMillis = desk.track.ageMillis(nowMillis);
+            long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
+            int seconds = nowMillis < desk.track.lastMillis
+                    ? 1
+                    : Math.clamp(Math.ceilDiv(straightMillis, 1000), 1, lifeSeconds(outlook));
+            if (chances.isChanging(slot, nowMillis)) {
+                seconds = Math.min(seconds, CHANGING_SECONDS);
+            } else if (onset.covers(ageMillis)) {
+                // An onset is no straight line.
+                seconds = Math.min(seconds, CHANGING_SECONDS + (int) (ageMillis / 2000));
+            }
+            return new Timing(nowMillis, seconds, seconds);
+        }
+
+        @Override
+        public Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time) {
+            long atMillis = timing.millisAt(time);
+            return edge -> chances.atLeast(desk, slot, outlook, edge, atMillis);
+        }
+
+        @Override
+        public Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
+            int seconds = (int) ((nowMillis - timing.startMillis()) / 1000) + UNSURE_SECONDS;
+            for (int point = 0; point < sketch.size && seconds < timing.lifeSeconds(); point++) {
+                float chance = LogOdds.chance(sketch.levels[0][point]);
+                if (chance * (1 - chance) > UNSURE_VARIANCE) {
+                    return new Timing(timing.startMillis(), timing.stepSeconds(), seconds);
+                }
+            }
+            return timing;
+        }
+    }
+
+    /** For queries about a later time: now, in two minutes, and at twice the lead each time, up to 64 minutes. */
+    record Ahead(Chances chances) implements Horizon {
+        private static final int STEP_SECONDS = 120;
+
+        @Override
+        public int times() {
+            return Sketch.MOST_TIMES;
+        }
+
+        @Override
+        public Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis) {
+            int seconds = chances.isChanging(slot, nowMillis) ? CHANGING_SECONDS : lifeSeconds(outlook);
+            return new Timing(nowMillis, STEP_SECONDS, seconds);
+        }
+
+        @Override
+        public Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time) {
+            return chances.forecast(desk, slot, new ForecastTime(timing.startMillis(), timing.millisAt(time)));
+        }
+
+        @Override
+        public Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
+            return timing;
+        }
+    }
+}
