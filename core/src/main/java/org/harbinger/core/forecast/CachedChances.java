@@ -19,8 +19,8 @@ final class CachedChances {
         this.kind = kind;
         this.latest = latest;
         this.chances = chances;
-        present = new SketchCache(kind.family(), rows, latest, chances, new Horizon.Present(chances, onset));
-        ahead = new SketchCache(kind.family(), rows, latest, chances, new Horizon.Ahead(chances));
+        present = new SketchCache(rows, latest, chances, new Horizon.Present(chances, onset));
+        ahead = new SketchCache(rows, latest, chances, new Horizon.Ahead(chances));
     }
 
     /** As {@link Forecaster#probabilities}. */
@@ -33,9 +33,7 @@ final class CachedChances {
             }
             return;
         }
-        for (double edge : edges.inside()) {
-            asked.note(edge);
-        }
+        asked.note(edges);
         (time.isNow() ? present : ahead).probabilities(slots, from, to, edges, time, out);
     }
 
@@ -51,6 +49,12 @@ final class CachedChances {
         if (count > 0) {
             chances.test(desk, slot, Arrays.copyOf(edges, count), value, timeMillis);
         }
+    }
+
+    /** Call it now and then, on the writer's thread. */
+    void tidy(long nowMillis) {
+        present.tidy(nowMillis);
+        ahead.tidy(nowMillis);
     }
 
     /** Hold the slot's lock. */

@@ -53,10 +53,18 @@ final class Curve {
     private final float[][] knotSlopes;
     private final float[] weights = new float[PARTS];
 
+    /** What {@link #atLeast} needs for every edge alike: the chance of staying, and each part's weight and inverse scale. */
+    private final float[] prepared;
+
+    private final float[] tails = new float[KNOTS];
+    /** A bit for each knot whose {@link #prepared} values and tail are those of the present parameters. */
+    private int preparedKnots;
+
     Curve(Kind kind) {
         this.kind = kind;
         width = kind.family() == Family.TWO_STATE ? 1 : CENTRE + PARTS;
         parameters = new float[KNOTS * width];
+        prepared = new float[KNOTS * width];
         knotSlopes = new float[2][width];
     }
 
@@ -84,6 +92,7 @@ final class Curve {
 
     /** Adds the network's corrections to the plain forecast that the parameters hold. */
     void correct(float[] outputs) {
+        preparedKnots = 0;
         for (int i = 0; i < parameters.length; i++) {
             parameters[i] = Maths.limit(parameters[i] + outputs[i], LARGEST);
         }
@@ -91,6 +100,7 @@ final class Curve {
 
     /** Leans the curve upward by {@code drift}, and multiplies its hazards or spreads by the exponential of {@code spread}. */
     void tilt(double last, float drift, float spread) {
+        preparedKnots = 0;
         widening = spread * spreadOnScales();
         for (int knot = 0; knot < KNOTS; knot++) {
             int at = knot * width;
@@ -175,18 +185,34 @@ final class Curve {
         if (ageMillisAt(knot) == 0) {
             return ifStayed;
         }
+        if ((preparedKnots & 1 << knot) == 0) {
+            prepare(knot);
+        }
         int at = knot * width;
         float ifMoved = 1 - ifStayed;
         if (width > 1) {
-            float distance = distance(changeTo(last, edge), knot);
-            weigh(at, weights);
+            float distance = tails[knot] * Maths.squash(Maths.narrow(changeTo(last, edge) / unit / tails[knot]));
             ifMoved = 0;
             for (int part = 0; part < PARTS; part++) {
-                float scales = distance * Maths.exp(-parameters[at + SCALE + part]);
-                ifMoved += weights[part] * Maths.sigmoid(parameters[at + CENTRE + part] - scales);
+                float scales = distance * prepared[at + SCALE + part];
+                ifMoved += prepared[at + WEIGHT + part] * Maths.sigmoid(parameters[at + CENTRE + part] - scales);
             }
         }
-        return Math.min(1, ifMoved + Maths.sigmoid(parameters[at]) * (ifStayed - ifMoved));
+        return Math.min(1, ifMoved + prepared[at] * (ifStayed - ifMoved));
+    }
+
+    private void prepare(int knot) {
+        int at = knot * width;
+        prepared[at] = Maths.sigmoid(parameters[at]);
+        if (width > 1) {
+            tails[knot] = tailAt(knot);
+            weigh(at, weights);
+            for (int part = 0; part < PARTS; part++) {
+                prepared[at + WEIGHT + part] = weights[part];
+                prepared[at + SCALE + part] = Maths.exp(-parameters[at + SCALE + part]);
+            }
+        }
+        preparedKnots |= 1 << knot;
     }
 
     /** The least change that takes a value to an edge. A count is rounded, so it needs half a step less. */
@@ -304,6 +330,7 @@ final class Curve {
     }
 
     void read(ByteBuffer in) {
+        preparedKnots = 0;
         stride = in.getInt();
         unit = width > 1 ? in.getFloat() : 1;
         for (int i = 0; i < parameters.length; i++) {

@@ -23,8 +23,13 @@ record Edges(double low, double high, boolean hasLow, boolean hasHigh) {
         return edge > kind.min() && edge <= kind.max();
     }
 
-    /** Those of the two that are inside. */
-    double[] inside() {
-        return hasLow && hasHigh ? new double[] {low, high} : new double[] {hasLow ? low : high};
+    /** The lower of the edges that are inside. There must be one. */
+    double first() {
+        return hasLow ? low : high;
+    }
+
+    /** The higher of the edges that are inside, which may be the same one. */
+    double last() {
+        return hasHigh ? high : low;
     }
 }

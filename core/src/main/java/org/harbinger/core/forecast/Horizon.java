@@ -2,7 +2,6 @@ package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import org.harbinger.core.forecast.ModelRows.Desk;
-import org.harbinger.core.forecast.SketchTable.Timing;
 import org.harbinger.core.search.ForecastTime;
 
 /**
@@ -26,7 +25,14 @@ sealed interface Horizon {
     Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time);
 
     /** The timing of a sketch whose chances are known. */
-    Timing shortened(Timing timing, Sketch sketch, long nowMillis);
+    default Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
+        return timing;
+    }
+
+    /** Gives the desk's sketch its whole life back, if that was {@link #shortened} and the sketch is still right. */
+    default Timing prolonged(Desk desk, int slot, Outlook outlook, Timing timing, long nowMillis) {
+        return timing;
+    }
 
     private static int lifeSeconds(Outlook outlook) {
         return outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS;
@@ -34,10 +40,12 @@ sealed interface Horizon {
 
     /** For queries about now: the two ends of the straight part of the forecast from now on. */
     record Present(Chances chances, Onset onset) implements Horizon {
-        /** An unsure forecast is the one that other sensors' readings change most. */
+        /** An unsure forecast is the one that other sensors' readings change most, so it is checked this often. */
         private static final int UNSURE_SECONDS = 20;
 
         private static final float UNSURE_VARIANCE = 0.05f;
+        /** A sketch whose unsure chances have drifted this far is made again. */
+        private static final float TOLERANCE = 0.01f;
 
         @Override
         public int times() {
@@ -69,13 +77,42 @@ sealed interface Horizon {
         @Override
         public Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
             int seconds = (int) ((nowMillis - timing.startMillis()) / 1000) + UNSURE_SECONDS;
-            for (int point = 0; point < sketch.size && seconds < timing.lifeSeconds(); point++) {
+            boolean unsure = leastSure(sketch, false) >= 0 || leastSure(sketch, true) >= 0;
+            return unsure ? timing.lasting(Math.min(seconds, timing.lifeSeconds())) : timing;
+        }
+
+        @Override
+        public Timing prolonged(Desk desk, int slot, Outlook outlook, Timing timing, long nowMillis) {
+            Timing whole = timing.lasting(timing.stepSeconds());
+            boolean holds = !timing.covers(nowMillis)
+                    && whole.covers(nowMillis)
+                    && isStillRight(desk, slot, outlook, timing, leastSure(desk.sketch, false), nowMillis)
+                    && isStillRight(desk, slot, outlook, timing, leastSure(desk.sketch, true), nowMillis);
+            return holds ? whole : timing;
+        }
+
+        private boolean isStillRight(Desk desk, int slot, Outlook outlook, Timing timing, int point, long nowMillis) {
+            if (point < 0) {
+                return true;
+            }
+            Sketch sketch = desk.sketch;
+            float along = (nowMillis - timing.startMillis()) / (1000f * timing.stepSeconds());
+            float kept = (1 - along) * LogOdds.chance(sketch.levels[0][point]) + along * LogOdds.chance(sketch.levels[1][point]);
+            return Math.abs(kept - chances.atLeast(desk, slot, outlook, sketch.edgeAt(sketch.positions[point]), nowMillis)) < TOLERANCE;
+        }
+
+        /** The point nearest an even chance on one side of the last value, or -1 if none there is unsure. */
+        private static int leastSure(Sketch sketch, boolean above) {
+            int found = -1;
+            float most = UNSURE_VARIANCE;
+            for (int point = 0; point < sketch.size; point++) {
                 float chance = LogOdds.chance(sketch.levels[0][point]);
-                if (chance * (1 - chance) > UNSURE_VARIANCE) {
-                    return new Timing(timing.startMillis(), timing.stepSeconds(), seconds);
+                if ((sketch.positions[point] > Axis.LAST_VALUE) == above && chance * (1 - chance) > most) {
+                    most = chance * (1 - chance);
+                    found = point;
                 }
             }
-            return timing;
+            return found;
         }
     }
 
@@ -97,11 +134,6 @@ sealed interface Horizon {
         @Override
         public Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time) {
             return chances.forecast(desk, slot, new ForecastTime(timing.startMillis(), timing.millisAt(time)));
-        }
-
-        @Override
-        public Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
-            return timing;
         }
     }
 }

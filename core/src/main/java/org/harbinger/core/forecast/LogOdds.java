@@ -24,8 +24,7 @@ final class LogOdds {
         return EVEN + Math.round(Maths.limit(LEVELS_PER_UNIT * Maths.log(chance / (1 - chance)), EVEN));
     }
 
-    /** Bits above the lowest {@link #BITS} are ignored. */
     static float chance(int level) {
-        return CHANCES[level & (CHANCES.length - 1)];
+        return CHANCES[level];
     }
 }

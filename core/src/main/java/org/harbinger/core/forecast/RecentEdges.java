@@ -8,7 +8,12 @@ final class RecentEdges {
 
     private volatile double[] edges = {};
 
-    void note(double edge) {
+    void note(Edges asked) {
+        note(asked.first());
+        note(asked.last());
+    }
+
+    private void note(double edge) {
         double[] known = edges;
         for (double other : known) {
             if (other == edge) {
@@ -18,6 +23,10 @@ final class RecentEdges {
         double[] next = Arrays.copyOfRange(known, known.length < MOST ? 0 : 1, known.length + 1);
         next[next.length - 1] = edge;
         edges = next;
+    }
+
+    void clear() {
+        edges = new double[0];
     }
 
     /** The caller must not change it. */

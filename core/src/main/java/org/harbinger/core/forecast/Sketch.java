@@ -69,7 +69,12 @@ final class Sketch {
 
     /** Whether it can give the chance at an edge. */
     boolean covers(double edge) {
-        return traced || Arrays.binarySearch(positions, 0, size, positionOf(edge)) >= 0;
+        return traced || pointOf(edge) >= 0;
+    }
+
+    /** Negative if the edge has no point. */
+    int pointOf(double edge) {
+        return Arrays.binarySearch(positions, 0, size, positionOf(edge));
     }
 
     /** Gives an edge a point unless it has one, and returns the point. The caller sets its levels at that many times. */

@@ -3,35 +3,39 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import org.harbinger.api.Family;
 import org.harbinger.core.forecast.ModelRows.Desk;
-import org.harbinger.core.forecast.SketchTable.Timing;
 import org.harbinger.core.search.ForecastTime;
 
 /**
  * Keeps a {@link Sketch} of each sensor's {@link Chances}, so that any range is a look-up. A shard has one cache for the present and
- * one for the hour ahead. Neither takes memory until it is asked, and its rows are narrow until a sensor needs more points.
+ * one for the hour ahead. Neither takes memory until it is asked.
  *
  * <p>Any thread may ask. A sketch is made and forgotten only under its slot's lock, so none outlives the reading that it came from.
- * See journal/any-threshold.md.
+ * See journal/any-threshcurrent.md.
  */
 final class SketchCache {
-    private final Family family;
+    private static final long TIDY_MILLIS = Profile.HOUR_MILLIS;
+    /** Tracing changes the other chances a little. So it is done when a sketch is renewed, before its row is quite full. */
+    private static final int MOST_UNTRACED = AnyEdgeTable.POINTS - 4;
+
     private final ModelRows rows;
     private final Latest latest;
     private final Chances chances;
     private final Horizon horizon;
+    private final RecentEdges askedSinceTidying = new RecentEdges();
     private volatile SketchTable table;
+    private long tidiedMillis;
 
-    SketchCache(Family family, ModelRows rows, Latest latest, Chances chances, Horizon horizon) {
-        this.family = family;
+    SketchCache(ModelRows rows, Latest latest, Chances chances, Horizon horizon) {
         this.rows = rows;
         this.latest = latest;
         this.chances = chances;
         this.horizon = horizon;
-        table = new SketchTable(family, 0, SketchTable.FEW_POINTS, horizon.times());
+        table = new FewEdgesTable(0, horizon.times());
     }
 
     /** As {@link Forecaster#probabilities}, for a range with an edge inside the kind's. */
     void probabilities(int[] slots, int from, int to, Edges edges, ForecastTime time, float[] out) {
+        askedSinceTidying.note(edges);
         long nowMillis = time.nowMillis();
         int leadSeconds = time.leadSeconds();
         for (int i = table.lookUp(slots, from, to, edges, nowMillis, leadSeconds, out);
@@ -51,27 +55,20 @@ final class SketchCache {
 
     /** Makes a slot's sketch cover some edges and the present, and returns the table that holds it. */
     private SketchTable update(Desk desk, int slot, Edges edges, long nowMillis) {
-        SketchTable old = table;
+        SketchTable current = withRoomFor(slot, edges);
         Sketch sketch = desk.sketch;
         Outlook outlook = chances.load(desk, slot, nowMillis);
-        Timing timing;
-        if (family == Family.TWO_STATE || !old.has(slot)) {
-            sketch.clear(desk.track.value, desk.curve.unit);
-            timing = new Timing(nowMillis, 0, 0);
-        } else {
-            old.read(slot, sketch);
-            timing = old.timing(slot, nowMillis);
+        sketch.clear(desk.track.value, desk.curve.unit);
+        Timing timing = new Timing(nowMillis, 0, 0);
+        if (current.has(slot)) {
+            current.read(slot, sketch);
+            timing = horizon.prolonged(desk, slot, outlook, current.timing(slot, nowMillis), nowMillis);
         }
-        double[] asked = edges.inside();
-        int wanted = sketch.size;
-        for (double edge : asked) {
-            wanted += sketch.covers(edge) ? 0 : 1;
-        }
-        if (timing.covers(nowMillis) && wanted <= SketchTable.MOST_POINTS) {
+        double[] asked = {edges.first(), edges.last()};
+        if (timing.covers(nowMillis) && (sketch.traced || sketch.size + asked.length <= AnyEdgeTable.POINTS)) {
             extend(desk, slot, outlook, timing, asked);
         } else {
-            // Tracing changes the other chances a little. So it is done when the sketch is renewed, before the row is quite full.
-            boolean traces = sketch.traced ? hasChangedShape(desk, slot, timing, nowMillis) : wanted > SketchTable.MOST_POINTS - SketchTable.FEW_POINTS;
+            boolean traces = sketch.traced ? hasChangedShape(desk, slot, timing, nowMillis) : sketch.size > MOST_UNTRACED;
             timing = horizon.timing(desk, slot, outlook, nowMillis);
             if (traces) {
                 trace(desk, slot, outlook, timing);
@@ -79,7 +76,6 @@ final class SketchCache {
                 renew(desk, slot, outlook, timing, asked);
             }
         }
-        SketchTable current = withRoomFor(slot, sketch.traced ? SketchTable.MOST_POINTS : sketch.size);
         current.write(slot, sketch, horizon.shortened(timing, sketch, nowMillis));
         return current;
     }
@@ -120,7 +116,7 @@ final class SketchCache {
         for (int time = 0; time < last; time++) {
             sketch.measure(time, horizon.forecast(desk, slot, outlook, timing, time));
         }
-        sketch.thin(SketchTable.MOST_POINTS, horizon.times());
+        sketch.thin(AnyEdgeTable.POINTS, horizon.times());
     }
 
     /** In calm a distribution only widens, and slowly, so its points serve until the reading's age has about doubled. */
@@ -133,28 +129,40 @@ final class SketchCache {
     /** Whether a slot's sketch has come to cover an edge since it was forgotten. Hold the slot's lock. */
     boolean wasAsked(Desk desk, int slot, double edge) {
         SketchTable current = table;
-        if (family == Family.TWO_STATE || !current.has(slot)) {
-            return current.has(slot);
+        if (!current.has(slot)) {
+            return false;
         }
+        desk.sketch.clear(desk.track.value, 1);
         current.read(slot, desk.sketch);
         return desk.sketch.covers(edge);
     }
 
-    private SketchTable withRoomFor(int slot, int points) {
+    private SketchTable withRoomFor(int slot, Edges edges) {
         SketchTable current = table;
-        return slot < current.slots && points <= current.points ? current : grown(slot, points);
+        return slot < current.slots && current.holds(edges) ? current : grown(slot, edges);
     }
 
     /** Growing empties the cache, since other threads may be writing its rows. */
-    private synchronized SketchTable grown(int slot, int points) {
+    private synchronized SketchTable grown(int slot, Edges edges) {
         SketchTable current = table;
-        if (slot >= current.slots || points > current.points) {
+        if (slot >= current.slots || !current.holds(edges)) {
             int slots = slot < current.slots ? current.slots : Math.max(rows.slots(), current.slots + current.slots / 8);
-            int width = points > current.points ? SketchTable.MOST_POINTS : current.points;
-            current = new SketchTable(family, slots, width, horizon.times());
+            current = current.emptyFor(slots, edges);
             table = current;
         }
         return current;
+    }
+
+    /** Gives up a table that is wider than the last hour's queries needed. Writer thread only. */
+    void tidy(long nowMillis) {
+        if (nowMillis - tidiedMillis >= TIDY_MILLIS) {
+            int needed = askedSinceTidying.all().length;
+            if (needed <= FewEdgesTable.MOST_EDGES && needed < table.edgeCapacity()) {
+                clear();
+            }
+            askedSinceTidying.clear();
+            tidiedMillis = nowMillis;
+        }
     }
 
     /** Hold the slot's lock. */
@@ -163,6 +171,6 @@ final class SketchCache {
     }
 
     synchronized void clear() {
-        table = new SketchTable(family, 0, SketchTable.FEW_POINTS, horizon.times());
+        table = new FewEdgesTable(0, horizon.times());
     }
 }

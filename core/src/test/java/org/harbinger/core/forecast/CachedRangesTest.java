@@ -20,20 +20,14 @@ class CachedRangesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
-    void soItIsWithMoreEdgesThanTheCacheHolds(int seed) {
-        assertThat(worstReversal(seed, EdgeCache.MOST_EDGES + 3)).isLessThan(0.01f);
+    void soItIsWithMoreEdgesThanAShardShares(int seed) {
+        assertThat(worstReversal(seed, 11)).isLessThan(0.01f);
     }
 
-    @Test
-    void aLineThatWasHeldBackEndsWithTheLineThatHeldIt() {
-        EdgeCache cache = new EdgeCache();
-        cache.reserve(0);
-        EdgeCache.put(cache.entries(3, 0), 0, EdgeCache.line(0, 20, 0.5f, 0.5f));
-
-        long line = cache.ordered(0, 4, EdgeCache.line(15_000, 240, 0.9f, 0.9f));
-
-        assertThat(EdgeCache.chance(line, 19)).isEqualTo(0.5f);
-        assertThat(EdgeCache.chance(line, 20)).isEqualTo(EdgeCache.MISS);
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void soItIsWithMoreEdgesThanASketchHasPoints(int seed) {
+        assertThat(worstReversal(seed, 2 * AnyEdgeTable.POINTS)).isLessThan(0.01f);
     }
 
     private float worstReversal(int seed, int edges) {

@@ -1,0 +1,123 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The chances that are looked up in sketches, beside those that are worked out in full. */
+class AnyThresholdTest {
+    private final SplittableRandom random = new SplittableRandom(3);
+
+    @ParameterizedTest
+    @CsvSource({"COUNT,false,0", "COUNT,true,0", "CONTINUOUS,false,0", "CONTINUOUS,true,0", "COUNT,false,3600", "CONTINUOUS,false,3600"})
+    void aLookUpAgreesWithTheFullForecastAtAnyEdge(Family family, boolean storm, int longestLeadSeconds) {
+        Town town = settled(family == Family.COUNT ? Kind.BIKE_DOCK : Kind.AIR_MONITOR);
+        if (storm) {
+            town.weather = (_, calm) -> family == Family.COUNT ? calm + 12 : 3 * calm;
+            town.run(2 * MINUTE, 6);
+        }
+        double errors = 0;
+        double worst = 0;
+        int unsure = 0;
+        double smallRisks = 0;
+        double smallRisksInFull = 0;
+        for (int second = 0; second < 40; second++, town.now += 1000) {
+            for (int slot = 0; slot < town.size; slot++) {
+                double distance = StrictMath.exp(random.nextDouble(-5, 4)) * (random.nextBoolean() ? 1 : -1);
+                Range range = Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
+                long atMillis = town.now + 1000L * random.nextInt(longestLeadSeconds / 12, longestLeadSeconds + 1);
+                float lookedUp = lookUp(town, slot, range, atMillis);
+                float inFull = town.forecaster.probability(slot, range, atMillis);
+                worst = Math.max(worst, Math.abs(lookedUp - inFull));
+                if (Math.min(inFull, 1 - inFull) < 0.01) {
+                    smallRisks += Math.min(lookedUp, 1 - lookedUp);
+                    smallRisksInFull += Math.min(inFull, 1 - inFull);
+                } else {
+                    errors += Math.abs(lookedUp - inFull);
+                    unsure++;
+                }
+            }
+        }
+        System.out.println("ACC " + family + storm + longestLeadSeconds + " " + unsure + " " + errors / unsure + " " + worst + " " + smallRisks / smallRisksInFull);
+        assertThat(unsure).isGreaterThan(500);
+        assertThat(errors / unsure).isLessThan(longestLeadSeconds == 0 ? 0.002 : 0.006);
+        assertThat(worst).isLessThan(longestLeadSeconds == 0 ? 0.025 : 0.06);
+        assertThat(smallRisks / smallRisksInFull).isBetween(0.98, longestLeadSeconds == 0 ? 1.03 : 1.15);
+    }
+
+    @Test
+    void aValueExactlyOnAnEdgeIsOnTheRightSideOfItHoweverManyEdgesWereAsked() {
+        Town town = new Town(Kind.AIR_MONITOR, 1);
+        for (int reading = 0; reading < 50; reading++, town.now += 5 * MINUTE) {
+            town.forecaster.learn(0, 12.1, town.now);
+        }
+        for (int edge = 1; edge < 40; edge++) {
+            assertThat(lookUp(town, 0, Range.atLeast(12.1), town.now)).isGreaterThan(0.9f);
+            assertThat(lookUp(town, 0, new Range(12.1, 12.1), town.now)).isGreaterThan(0.9f);
+            assertThat(lookUp(town, 0, Range.atLeast(Math.nextUp(12.1)), town.now)).isLessThan(0.1f);
+            town.probabilities(Range.atLeast(edge));
+        }
+    }
+
+    @Test
+    void aReadingReplacesTheSketchesForNowAndLaterAtOnce() {
+        Town town = settled(Kind.BIKE_DOCK);
+        for (int value = 0; value < 60; value++, town.now += 1000) {
+            town.forecaster.observe(0, value % 2 == 0 ? 0 : 30, town.now);
+            for (int edge = 1; edge <= 1 + value / 2; edge++) {
+                assertThat(lookUp(town, 0, Range.atLeast(edge), town.now)).isCloseTo(value % 2, within(0.001f));
+                assertThat(lookUp(town, 0, Range.atLeast(edge), town.now + 5000)).isCloseTo(value % 2, within(0.1f));
+            }
+        }
+    }
+
+    @Test
+    void askingAboutLaterChangesNoChanceForNow() {
+        Town asked = settled(Kind.BIKE_DOCK);
+        Town twin = settled(Kind.BIKE_DOCK);
+        for (Town town : new Town[] {asked, twin}) {
+            town.probabilities(town.usualRange());
+            town.run(3000, 60);
+        }
+
+        IntStream.range(0, asked.size).forEach(slot -> lookUp(asked, slot, asked.usualRange(), asked.now + HOUR));
+
+        assertThat(asked.probabilities(asked.usualRange())).isEqualTo(twin.probabilities(twin.usualRange()));
+        asked.now += 5 * MINUTE;
+        twin.now += 5 * MINUTE;
+        assertThat(asked.probabilities(asked.usualRange())).isEqualTo(twin.probabilities(twin.usualRange()));
+    }
+
+    @Test
+    void everyPositionIsThatOfItsOwnEdge() {
+        for (int position = 1; position < Axis.NOWHERE; position++) {
+            double distance = Math.max(Double.MIN_VALUE, Axis.units(position));
+            assertThat(Axis.position(position > Axis.LAST_VALUE ? distance : -distance, 1)).isEqualTo(position);
+        }
+        assertThat(Axis.position(Double.MAX_VALUE, 1)).isEqualTo(Axis.NOWHERE - 1);
+    }
+
+    private static Town settled(Kind kind) {
+        Town town = new Town(kind, 300);
+        IntStream.range(0, town.size).forEach(town::read);
+        town.run(2 * HOUR, 6);
+        return town;
+    }
+
+    private static float lookUp(Town town, int slot, Range range, long atMillis) {
+        float[] chance = new float[1];
+        town.forecaster.probabilities(new int[] {slot}, 0, 1, range, new ForecastTime(town.now, atMillis), chance);
+        return chance[0];
+    }
+}
