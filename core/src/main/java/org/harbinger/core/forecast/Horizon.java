@@ -76,9 +76,8 @@ sealed interface Horizon {
 
         @Override
         public Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
-            int seconds = (int) ((nowMillis - timing.startMillis()) / 1000) + UNSURE_SECONDS;
             boolean unsure = leastSure(sketch, false) >= 0 || leastSure(sketch, true) >= 0;
-            return unsure ? timing.lasting(Math.min(seconds, timing.lifeSeconds())) : timing;
+            return unsure ? timing.endingWithin(UNSURE_SECONDS, nowMillis) : timing;
         }
 
         @Override

@@ -65,16 +65,15 @@ final class SketchCache {
             timing = horizon.prolonged(desk, slot, outlook, current.timing(slot, nowMillis), nowMillis);
         }
         double[] asked = {edges.first(), edges.last()};
-        if (timing.covers(nowMillis) && (sketch.traced || sketch.size + asked.length <= AnyEdgeTable.POINTS)) {
+        if (!timing.covers(nowMillis)) {
+            timing = renew(desk, slot, outlook, timing, asked, nowMillis);
+        } else if (sketch.traced || sketch.size + asked.length <= AnyEdgeTable.POINTS) {
             extend(desk, slot, outlook, timing, asked);
         } else {
-            boolean traces = sketch.traced ? hasChangedShape(desk, slot, timing, nowMillis) : sketch.size > MOST_UNTRACED;
-            timing = horizon.timing(desk, slot, outlook, nowMillis);
-            if (traces) {
-                trace(desk, slot, outlook, timing);
-            } else {
-                renew(desk, slot, outlook, timing, asked);
-            }
+            trace(desk, slot, outlook, timing);
+        }
+        if (!sketch.traced && sketch.size > MOST_UNTRACED) {
+            timing = timing.endingWithin(1, nowMillis);
         }
         current.write(slot, sketch, horizon.shortened(timing, sketch, nowMillis));
         return current;
@@ -92,16 +91,28 @@ final class SketchCache {
         }
     }
 
-    /** Measures a sketch's points again, and some more edges unless it covers them. */
-    private void renew(Desk desk, int slot, Outlook outlook, Timing timing, double[] edges) {
+    /** Makes a sketch that has run out again, with some more edges unless it covers them, and returns its new timing. */
+    private Timing renew(Desk desk, int slot, Outlook outlook, Timing old, double[] edges, long nowMillis) {
+        Sketch sketch = desk.sketch;
+        Timing timing = horizon.timing(desk, slot, outlook, nowMillis);
+        // How long it lay unused shows how often it is asked. Many points pay only if about half as many queries will use them.
+        long idleSeconds = 1 + (nowMillis - old.startMillis()) / 1000 - old.lifeSeconds();
+        if (sketch.size > FewEdgesTable.MOST_EDGES && idleSeconds * sketch.size > 2L * timing.lifeSeconds()) {
+            sketch.clear(desk.track.value, desk.curve.unit);
+        }
+        if (sketch.traced ? hasChangedShape(desk, slot, old, nowMillis) : sketch.size > MOST_UNTRACED) {
+            trace(desk, slot, outlook, timing);
+            return timing;
+        }
         for (double edge : edges) {
-            if (!desk.sketch.covers(edge)) {
-                desk.sketch.add(edge, 0);
+            if (!sketch.covers(edge)) {
+                sketch.add(edge, 0);
             }
         }
         for (int time = 0; time < horizon.times(); time++) {
-            desk.sketch.measure(time, horizon.forecast(desk, slot, outlook, timing, time));
+            sketch.measure(time, horizon.forecast(desk, slot, outlook, timing, time));
         }
+        return timing;
     }
 
     private void trace(Desk desk, int slot, Outlook outlook, Timing timing) {

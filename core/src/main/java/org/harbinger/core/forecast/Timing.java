@@ -15,6 +15,10 @@ record Timing(long startMillis, int stepSeconds, int lifeSeconds) {
         return nowMillis >= startMillis && nowMillis < startMillis + 1000L * lifeSeconds;
     }
 
+    Timing endingWithin(int seconds, long nowMillis) {
+        return lasting((int) Math.min(lifeSeconds, (nowMillis - startMillis) / 1000 + seconds));
+    }
+
     Timing lasting(int seconds) {
         return new Timing(startMillis, stepSeconds, seconds);
     }

@@ -22,7 +22,9 @@ class AnyThresholdTest {
     @ParameterizedTest
     @CsvSource({"COUNT,false,0", "COUNT,true,0", "CONTINUOUS,false,0", "CONTINUOUS,true,0", "COUNT,false,3600", "CONTINUOUS,false,3600"})
     void aLookUpAgreesWithTheFullForecastAtAnyEdge(Family family, boolean storm, int longestLeadSeconds) {
-        Town town = settled(family == Family.COUNT ? Kind.BIKE_DOCK : Kind.AIR_MONITOR);
+        Town town = new Town(family == Family.COUNT ? Kind.BIKE_DOCK : Kind.AIR_MONITOR, 200);
+        town.loadHistory(1);
+        town.run(HOUR, 6);
         if (storm) {
             town.weather = (_, calm) -> family == Family.COUNT ? calm + 12 : 3 * calm;
             town.run(2 * MINUTE, 6);
