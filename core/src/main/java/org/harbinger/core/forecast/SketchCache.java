@@ -33,6 +33,11 @@ final class SketchCache {
         table = new FewEdgesTable(0, horizon.times());
     }
 
+    static int mostRowBytes(Family family, int times) {
+        SketchTable widest = family == Family.TWO_STATE ? new FewEdgesTable(0, times, 1) : new AnyEdgeTable(0, times);
+        return widest.rowWords * Long.BYTES;
+    }
+
     /** As {@link Forecaster#probabilities}, for a range with an edge inside the kind's. */
     void probabilities(int[] slots, int from, int to, Edges edges, ForecastTime time, float[] out) {
         askedSinceTidying.note(edges);

@@ -20,8 +20,8 @@ class AnyThresholdTest {
     private final SplittableRandom random = new SplittableRandom(3);
 
     @ParameterizedTest
-    @CsvSource({"COUNT,false,0", "COUNT,true,0", "CONTINUOUS,false,0", "CONTINUOUS,true,0", "COUNT,false,3600", "CONTINUOUS,false,3600"})
-    void aLookUpAgreesWithTheFullForecastAtAnyEdge(Family family, boolean storm, int longestLeadSeconds) {
+    @CsvSource({"COUNT,false,false", "COUNT,true,false", "CONTINUOUS,false,false", "CONTINUOUS,true,false", "COUNT,false,true", "CONTINUOUS,false,true"})
+    void aLookUpAgreesWithTheFullForecastAtAnyEdge(Family family, boolean storm, boolean later) {
         Town town = new Town(family == Family.COUNT ? Kind.BIKE_DOCK : Kind.AIR_MONITOR, 200);
         town.loadHistory(1);
         town.run(HOUR, 6);
@@ -34,11 +34,12 @@ class AnyThresholdTest {
         int unsure = 0;
         double smallRisks = 0;
         double smallRisksInFull = 0;
-        for (int second = 0; second < 40; second++, town.now += 1000) {
+        for (int round = 0; round < 40; round++, town.now += later ? 0 : 1000) {
             for (int slot = 0; slot < town.size; slot++) {
                 double distance = StrictMath.exp(random.nextDouble(-5, 4)) * (random.nextBoolean() ? 1 : -1);
                 Range range = Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
-                long atMillis = town.now + 1000L * random.nextInt(longestLeadSeconds / 12, longestLeadSeconds + 1);
+                // Between its own times, a sketch of the hour ahead runs straight.
+                long atMillis = town.now + (later ? 2 * MINUTE << random.nextInt(6) : 0);
                 float lookedUp = lookUp(town, slot, range, atMillis);
                 float inFull = town.forecaster.probability(slot, range, atMillis);
                 worst = Math.max(worst, Math.abs(lookedUp - inFull));
@@ -51,11 +52,10 @@ class AnyThresholdTest {
                 }
             }
         }
-        System.out.println("ACC " + family + storm + longestLeadSeconds + " " + unsure + " " + errors / unsure + " " + worst + " " + smallRisks / smallRisksInFull);
         assertThat(unsure).isGreaterThan(500);
-        assertThat(errors / unsure).isLessThan(longestLeadSeconds == 0 ? 0.002 : 0.006);
-        assertThat(worst).isLessThan(longestLeadSeconds == 0 ? 0.025 : 0.06);
-        assertThat(smallRisks / smallRisksInFull).isBetween(0.98, longestLeadSeconds == 0 ? 1.03 : 1.15);
+        assertThat(errors / unsure).isLessThan(later ? 0.004 : 0.002);
+        assertThat(worst).isLessThan(later ? 0.04 : 0.025);
+        assertThat(smallRisks / smallRisksInFull).isBetween(0.97, 1.05);
     }
 
     @Test

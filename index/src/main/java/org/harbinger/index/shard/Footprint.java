@@ -1,12 +1,13 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.api.Names;
 import org.harbinger.core.table.SensorTable;
 
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {
-    /** Its columns, its model, a full cache of forecasts, and the planner's notes. */
-    private static final long SLOT_BYTES = 455;
+    /** Its columns, its model and the planner's notes. */
+    private static final long SLOT_BYTES = 391;
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;
@@ -19,7 +20,8 @@ final class Footprint {
 
     static long of(ShardState state) {
         SensorTable table = state.table;
-        return table.slots() * (SLOT_BYTES + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
+        long slotBytes = SLOT_BYTES + Forecaster.mostCacheBytes(state.contents.kind().family());
+        return table.slots() * (slotBytes + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + table.outOfServiceTimes() * INTERVAL_BYTES
