@@ -72,7 +72,10 @@ final class AnyEdgeTable extends SketchTable {
         if (end == Axis.NOWHERE || end <= start) {
             return position == start ? pair : UNREACHED;
         }
-        return between(pair, levelPair(words, row + LEVELS_AT, next, time, manyTimes), (float) (position - start) / (end - start));
+        return between(
+                pair,
+                levelPair(words, row + LEVELS_AT, next, time, manyTimes),
+                (float) (position - start) / (end - start));
     }
 
     private static int between(int pair, int nextPair, float share) {

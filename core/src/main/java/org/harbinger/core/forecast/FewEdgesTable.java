@@ -68,7 +68,9 @@ final class FewEdgesTable extends SketchTable {
 
     @Override
     SketchTable emptyFor(int slots, Edges asked) {
-        double[] all = DoubleStream.concat(Arrays.stream(edges), DoubleStream.of(asked.first(), asked.last())).distinct().toArray();
+        double[] all = DoubleStream.concat(Arrays.stream(edges), DoubleStream.of(asked.first(), asked.last()))
+                .distinct()
+                .toArray();
         return all.length <= MOST_EDGES ? new FewEdgesTable(slots, times, all) : new AnyEdgeTable(slots, times);
     }
 

@@ -96,8 +96,11 @@ sealed interface Horizon {
             }
             Sketch sketch = desk.sketch;
             float along = (nowMillis - timing.startMillis()) / (1000f * timing.stepSeconds());
-            float kept = (1 - along) * LogOdds.chance(sketch.levels[0][point]) + along * LogOdds.chance(sketch.levels[1][point]);
-            return Math.abs(kept - chances.atLeast(desk, slot, outlook, sketch.edgeAt(sketch.positions[point]), nowMillis)) < TOLERANCE;
+            float kept = (1 - along) * LogOdds.chance(sketch.levels[0][point])
+                    + along * LogOdds.chance(sketch.levels[1][point]);
+            return Math.abs(kept
+                            - chances.atLeast(desk, slot, outlook, sketch.edgeAt(sketch.positions[point]), nowMillis))
+                    < TOLERANCE;
         }
 
         /** The point nearest an even chance on one side of the last value, or -1 if none there is unsure. */

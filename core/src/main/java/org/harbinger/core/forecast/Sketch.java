@@ -57,7 +57,8 @@ final class Sketch {
     /** The edge that stands for a position. Rounding never takes it out of the kind's range. */
     double edgeAt(int position) {
         double distance = Axis.units(position) * powerOfTwo(unitExponent);
-        double edge = position > Axis.LAST_VALUE ? Math.max(after(lastValue), lastValue + distance) : lastValue - distance;
+        double edge =
+                position > Axis.LAST_VALUE ? Math.max(after(lastValue), lastValue + distance) : lastValue - distance;
         boolean whole = kind.family() != Family.CONTINUOUS;
         return Math.min(Math.max(after(kind.min()), whole ? Math.rint(edge) : edge), kind.max());
     }
@@ -110,7 +111,8 @@ final class Sketch {
     void measure(int time, int point, Double2FloatFunction atLeast) {
         int[] row = levels[time];
         int level = LogOdds.level(atLeast.get(edgeAt(positions[point])));
-        row[point] = Math.clamp(level, point + 1 < size ? row[point + 1] : 0, point > 0 ? row[point - 1] : LogOdds.CERTAIN);
+        row[point] =
+                Math.clamp(level, point + 1 < size ? row[point + 1] : 0, point > 0 ? row[point - 1] : LogOdds.CERTAIN);
     }
 
     /** Begins to trace, with the points where the chance may jump: at each end of the values, and on each side of the last. */
@@ -199,7 +201,8 @@ final class Sketch {
             for (int time = 0; time < times; time++) {
                 int[] row = levels[time];
                 float line = row[from] + along * (row[to] - row[from]);
-                int nearer = Math.clamp(LogOdds.EVEN, Math.min((int) line, row[passed]), Math.max((int) line, row[passed]));
+                int nearer =
+                        Math.clamp(LogOdds.EVEN, Math.min((int) line, row[passed]), Math.max((int) line, row[passed]));
                 worst = Math.max(worst, Math.abs(line - row[passed]) * importance(nearer));
             }
         }

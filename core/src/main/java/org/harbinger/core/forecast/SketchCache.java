@@ -1,6 +1,5 @@
 package org.harbinger.core.forecast;
 
-import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import org.harbinger.api.Family;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.search.ForecastTime;
@@ -51,7 +50,8 @@ final class SketchCache {
                 Desk desk = rows.deskOf(slots[i]);
                 synchronized (desk) {
                     if (desk.loadLast(slots[i])) {
-                        update(desk, slots[i], edges, nowMillis).lookUp(slots, i, i + 1, edges, nowMillis, leadSeconds, out);
+                        update(desk, slots[i], edges, nowMillis)
+                                .lookUp(slots, i, i + 1, edges, nowMillis, leadSeconds, out);
                     }
                 }
             }
@@ -100,7 +100,8 @@ final class SketchCache {
     private Timing renew(Desk desk, int slot, Outlook outlook, Timing old, double[] edges, long nowMillis) {
         Sketch sketch = desk.sketch;
         Timing timing = horizon.timing(desk, slot, outlook, nowMillis);
-        // How long it lay unused shows how often it is asked. Many points pay only if about half as many queries will use them.
+        // How long it lay unused shows how often it is asked. Many points pay only if about half as many queries will
+        // use them.
         long idleSeconds = 1 + (nowMillis - old.startMillis()) / 1000 - old.lifeSeconds();
         if (sketch.size > FewEdgesTable.MOST_EDGES && idleSeconds * sketch.size > 2L * timing.lifeSeconds()) {
             sketch.clear(desk.track.value, desk.curve.unit);
@@ -139,7 +140,8 @@ final class SketchCache {
     private boolean hasChangedShape(Desk desk, int slot, Timing timing, long nowMillis) {
         return !chances.isCalm(desk, slot)
                 || desk.sketch.positions[desk.sketch.size - 1] != desk.sketch.positionOf(chances.highest(desk, slot))
-                || Long.highestOneBit(desk.track.ageMillis(timing.startMillis())) != Long.highestOneBit(desk.track.ageMillis(nowMillis));
+                || Long.highestOneBit(desk.track.ageMillis(timing.startMillis()))
+                        != Long.highestOneBit(desk.track.ageMillis(nowMillis));
     }
 
     /** Whether a slot's sketch has come to cover an edge since it was forgotten. Hold the slot's lock. */
@@ -162,7 +164,8 @@ final class SketchCache {
     private synchronized SketchTable grown(int slot, Edges edges) {
         SketchTable current = table;
         if (slot >= current.slots || !current.holds(edges)) {
-            int slots = slot < current.slots ? current.slots : Math.max(rows.slots(), current.slots + current.slots / 8);
+            int slots =
+                    slot < current.slots ? current.slots : Math.max(rows.slots(), current.slots + current.slots / 8);
             current = current.emptyFor(slots, edges);
             table = current;
         }

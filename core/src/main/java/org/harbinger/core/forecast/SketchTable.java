@@ -156,7 +156,9 @@ abstract sealed class SketchTable permits FewEdgesTable, AnyEdgeTable {
 
     /** The time that begins the span which holds a moment, so many steps after the start. */
     static int timeBefore(float steps, boolean manyTimes) {
-        return manyTimes ? Math.min(Sketch.MOST_TIMES - 2, Integer.SIZE - Integer.numberOfLeadingZeros((int) steps)) : 0;
+        return manyTimes
+                ? Math.min(Sketch.MOST_TIMES - 2, Integer.SIZE - Integer.numberOfLeadingZeros((int) steps))
+                : 0;
     }
 
     /** The chance at a moment, from the levels of the times around it. */

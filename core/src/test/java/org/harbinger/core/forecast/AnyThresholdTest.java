@@ -20,7 +20,14 @@ class AnyThresholdTest {
     private final SplittableRandom random = new SplittableRandom(3);
 
     @ParameterizedTest
-    @CsvSource({"COUNT,false,false", "COUNT,true,false", "CONTINUOUS,false,false", "CONTINUOUS,true,false", "COUNT,false,true", "CONTINUOUS,false,true"})
+    @CsvSource({
+        "COUNT,false,false",
+        "COUNT,true,false",
+        "CONTINUOUS,false,false",
+        "CONTINUOUS,true,false",
+        "COUNT,false,true",
+        "CONTINUOUS,false,true"
+    })
     void aLookUpAgreesWithTheFullForecastAtAnyEdge(Family family, boolean storm, boolean later) {
         Town town = new Town(family == Family.COUNT ? Kind.BIKE_DOCK : Kind.AIR_MONITOR, 200);
         town.loadHistory(1);
@@ -37,7 +44,8 @@ class AnyThresholdTest {
         for (int round = 0; round < 40; round++, town.now += later ? 0 : 1000) {
             for (int slot = 0; slot < town.size; slot++) {
                 double distance = StrictMath.exp(random.nextDouble(-5, 4)) * (random.nextBoolean() ? 1 : -1);
-                Range range = Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
+                Range range =
+                        Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
                 // Between its own times, a sketch of the hour ahead runs straight.
                 long atMillis = town.now + (later ? 2 * MINUTE << random.nextInt(6) : 0);
                 float lookedUp = lookUp(town, slot, range, atMillis);
@@ -67,7 +75,8 @@ class AnyThresholdTest {
         for (int edge = 1; edge < 40; edge++) {
             assertThat(lookUp(town, 0, Range.atLeast(12.1), town.now)).isGreaterThan(0.9f);
             assertThat(lookUp(town, 0, new Range(12.1, 12.1), town.now)).isGreaterThan(0.9f);
-            assertThat(lookUp(town, 0, Range.atLeast(Math.nextUp(12.1)), town.now)).isLessThan(0.1f);
+            assertThat(lookUp(town, 0, Range.atLeast(Math.nextUp(12.1)), town.now))
+                    .isLessThan(0.1f);
             town.probabilities(Range.atLeast(edge));
         }
     }
@@ -79,7 +88,8 @@ class AnyThresholdTest {
             town.forecaster.observe(0, value % 2 == 0 ? 0 : 30, town.now);
             for (int edge = 1; edge <= 1 + value / 2; edge++) {
                 assertThat(lookUp(town, 0, Range.atLeast(edge), town.now)).isCloseTo(value % 2, within(0.001f));
-                assertThat(lookUp(town, 0, Range.atLeast(edge), town.now + 5000)).isCloseTo(value % 2, within(0.1f));
+                assertThat(lookUp(town, 0, Range.atLeast(edge), town.now + 5000))
+                        .isCloseTo(value % 2, within(0.1f));
             }
         }
     }
@@ -105,7 +115,8 @@ class AnyThresholdTest {
     void everyPositionIsThatOfItsOwnEdge() {
         for (int position = 1; position < Axis.NOWHERE; position++) {
             double distance = Math.max(Double.MIN_VALUE, Axis.units(position));
-            assertThat(Axis.position(position > Axis.LAST_VALUE ? distance : -distance, 1)).isEqualTo(position);
+            assertThat(Axis.position(position > Axis.LAST_VALUE ? distance : -distance, 1))
+                    .isEqualTo(position);
         }
         assertThat(Axis.position(Double.MAX_VALUE, 1)).isEqualTo(Axis.NOWHERE - 1);
     }

@@ -1,7 +1,7 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.api.Names;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
@@ -20,7 +20,8 @@ final class Footprint {
 
     static long of(ShardState state) {
         SensorTable table = state.table;
-        long slotBytes = SLOT_BYTES + Forecaster.mostCacheBytes(state.contents.kind().family());
+        long slotBytes =
+                SLOT_BYTES + Forecaster.mostCacheBytes(state.contents.kind().family());
         return table.slots() * (slotBytes + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
