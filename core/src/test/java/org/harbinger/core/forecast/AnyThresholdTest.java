@@ -47,7 +47,7 @@ class AnyThresholdTest {
                 Range range =
                         Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
                 // Between its own times, a sketch of the hour ahead runs straight.
-                long atMillis = town.now + (later ? 2 * MINUTE << random.nextInt(6) : 0);
+                long atMillis = town.now + (later ? (2 * MINUTE) << random.nextInt(6) : 0);
                 float lookedUp = lookUp(town, slot, range, atMillis);
                 float inFull = town.forecaster.probability(slot, range, atMillis);
                 worst = Math.max(worst, Math.abs(lookedUp - inFull));
