@@ -115,6 +115,13 @@ bool spread;
 hidden byte scratch;
 hidden byte other;
 
+#ifdef QUORUM_READS
+#include "quorum-read.pml"
+#else
+#define chooseRead() skip
+#define observeReads() skip
+#endif
+
 /* Fences only forbid steps, so letting them fall as early as they may loses no behaviour, and saves many states. */
 inline stepDown(s) {
   for (other : 0 .. SERVERS - 1) { fences[other] = fences[other] & ~BIT(s) };
@@ -127,7 +134,8 @@ inline openIfCaughtUp(s) {
   if
   :: AT_LEAST(last[s], bar[s]) -> bar[s] = 0; lost = lost & ~BIT(s); old = old & ~BIT(s)
   :: else
-  fi
+  fi;
+  observeReads()
 }
 
 inline append(s, before, after) {
@@ -138,7 +146,8 @@ inline append(s, before, after) {
   oldVoters[entries] = before;
   newVoters[entries] = after;
   last[s] = entries;
-  tally[s] = BIT(s)
+  tally[s] = BIT(s);
+  observeReads()
 }
 
 inline forgetSurvey() {
@@ -309,7 +318,8 @@ end:
        HAS(leaders, me) && QUORUM(tally[me], last[me]) ->
        assert(HAS(ancestors[last[me]], committed) || HAS(ancestors[committed], last[me]));
        committed = (last[me] > committed -> last[me] : committed);
-       tally[me] = 0
+       tally[me] = 0;
+       observeReads()
      }
   :: d_step { MAY_APPEND -> append(me, MY_OLD, MY_NEW) }
 
@@ -355,6 +365,7 @@ init {
     newVoters[0] = FOUNDERS;
     leaders = BIT(0);
     termsLed = BIT(1);
+    chooseRead();
     for (s : 0 .. SERVERS - 1) { term[s] = 1; run server(s) }
   }
 }

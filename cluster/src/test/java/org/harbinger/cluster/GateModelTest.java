@@ -1,13 +1,10 @@
 package org.harbinger.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.cluster.Spin.assertSafe;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,8 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Has Spin search every state of {@code gate.pml}, which explains the parameters. Sets of servers are bit masks. */
 @Execution(ExecutionMode.CONCURRENT)
 class GateModelTest {
-    private static final Path MODEL = Path.of("src/test/spin/gate.pml");
-
     @TempDir
     Path folder;
 
@@ -91,27 +86,7 @@ class GateModelTest {
         assertSafe(search(twoBadDisks, "-O2"));
     }
 
-    private static void assertSafe(String report) {
-        assertThat(report).contains("errors: 0").doesNotContain("not completed", "depth too small");
-    }
-
     private String search(String parameters, String optimisation) throws IOException, InterruptedException {
-        Files.write(folder.resolve("gate.pml"), Files.readAllBytes(MODEL));
-        Stream<String> definitions = Stream.of(parameters.split(" ")).map(parameter -> "-D" + parameter);
-        run(Stream.of(Stream.of("spin"), definitions, Stream.of("-a", "gate.pml"))
-                .flatMap(words -> words)
-                .toList());
-        run(List.of("gcc", optimisation, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=5000", "-o", "pan", "pan.c"));
-        return run(List.of(folder.resolve("pan").toString()));
-    }
-
-    private String run(List<String> command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(command)
-                .directory(folder.toFile())
-                .redirectErrorStream(true)
-                .start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor()).as("%s said %s", command, output).isZero();
-        return output;
+        return Spin.search(folder, parameters, optimisation);
     }
 }

@@ -11,19 +11,20 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.sim.Simulation;
 
 /**
  * One seeded run: writes, confirmed reads, moves and handovers under {@link Faults}. Replicas must never differ, a
- * confirmed or leased read must see every write that was acknowledged or read before it began, and once the faults end every
+ * confirmed, leased or quorum read must see every write that was acknowledged or read before it began, and once the faults end every
  * group must come to rest on exactly its servers with nothing lost and no operator's help.
  */
 final class ReplicationBurn {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
 
     /** How much a run did. */
-    record Result(long writes, long reads, long leasedReads, long moves, long fingerprint) {}
+    record Result(long writes, long reads, long leasedReads, long leaderlessReads, long moves, long fingerprint) {}
 
     /** How groups change their servers. */
     private enum Moves {
@@ -56,6 +57,7 @@ final class ReplicationBurn {
     private long writes;
     private long reads;
     private long leasedReads;
+    private long leaderlessReads;
     private long moves;
 
     private ReplicationBurn(long seed, int groups, Moves kind) {
@@ -107,7 +109,7 @@ final class ReplicationBurn {
         }
         simulation.runFor(Faults.longest().plus(TIMEOUT));
         IntStream.range(0, tracks.size()).forEach(this::checkRest);
-        return new Result(writes, reads, leasedReads, moves, simulation.fingerprint());
+        return new Result(writes, reads, leasedReads, leaderlessReads, moves, simulation.fingerprint());
     }
 
     private void act(String server, int group) {
@@ -143,10 +145,24 @@ final class ReplicationBurn {
         long atLeast = track.seen;
         Register register = (Register) replica.machine();
         readUnderLease(server, group);
+        readByQuorum(server, group, replica);
         replica.confirmRead().thenAccept(point -> {
             reads++;
             see(server, group, register.value, atLeast);
             see(server, group, Register.valueOf(point.stamp()), atLeast);
+        });
+    }
+
+    /** The register keeps the highest value, which is also a write's key. So a write that it lacks must be among the keys. */
+    private void readByQuorum(String server, int group, Group replica) {
+        long atLeast = tracks.get(group).seen;
+        replica.readByQuorum().thenAccept(read -> {
+            if (read instanceof QuorumRead.Proof proof
+                    && proof.unappliedKeys() != null
+                    && LongStream.of(proof.unappliedKeys()).noneMatch(key -> key == atLeast)) {
+                leaderlessReads += replica.leader() == null ? 1 : 0;
+                see(server, group, ((Register) replica.machine()).value, atLeast);
+            }
         });
     }
 

@@ -58,6 +58,10 @@ class ReplicationBurnTest {
                         .mapToLong(ReplicationBurn.Result::leasedReads)
                         .sum())
                 .isGreaterThan(100 * seeds);
+        assertThat(results.stream()
+                        .mapToLong(ReplicationBurn.Result::leaderlessReads)
+                        .sum())
+                .isGreaterThan(seeds);
         assertThat(results.stream().mapToLong(ReplicationBurn.Result::moves).sum())
                 .isGreaterThan(seeds);
     }

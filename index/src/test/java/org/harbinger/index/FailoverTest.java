@@ -13,6 +13,8 @@ import org.harbinger.api.Reason;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What queries see while a server pauses, stops or comes back, on a virtual clock. */
 class FailoverTest {
@@ -20,18 +22,15 @@ class FailoverTest {
 
     private record Outcome(long sentMillis, long tookMillis, boolean whole) {}
 
-    @Test
-    void shouldMakeOnlyTheFirstQueriesWaitForAPausedLeader() {
-        TestCluster cluster = new TestCluster(1, 5);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void shouldMakeNoQueryWaitForAPausedLeader(int servers) {
+        TestCluster cluster = new TestCluster(1, servers);
         cluster.register(20);
         GroupStatus shard = shardOf(cluster);
         cluster.machine(shard.leader()).pause();
 
-        List<Outcome> outcomes = query(cluster, cluster.running(), 2_000);
-
-        assertThat(outcomes).anyMatch(outcome -> !outcome.whole());
-        assertThat(outcomes).filteredOn(outcome -> outcome.sentMillis() > 350).allMatch(one -> one.tookMillis() < 20);
-        assertThat(outcomes).filteredOn(outcome -> outcome.sentMillis() > 1_500).allMatch(Outcome::whole);
+        assertThat(query(cluster, cluster.running(), 2_000)).allMatch(one -> one.whole() && one.tookMillis() < 20);
     }
 
     @Test

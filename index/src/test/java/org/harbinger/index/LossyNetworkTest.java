@@ -11,7 +11,6 @@ import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossyNetworkTest {
     @ParameterizedTest
@@ -21,7 +20,6 @@ class LossyNetworkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a first stall is taken for a failure", withExceptions = AssertionError.class)
     void soDoesALossThatBeginsAfterALongCalm() {
         for (int seed = 1; seed <= 5; seed++) {
             TestCluster cluster = new TestCluster(seed, 3);

@@ -191,7 +191,6 @@ final class Elections {
             List<Seat> survivors = new ArrayList<>(voters());
             survivors.remove(leader);
             Collections.rotate(survivors, Long.hashCode(replica.id() / voters().size()));
-            replica.server.rounds().stalls.note(replica.server.nowNanos());
             replica.core.forgetLeader();
             standInTurn(turnAmong(survivors));
         }

@@ -1,8 +1,6 @@
 package org.harbinger.cluster.replica;
 
-import io.microraft.impl.state.RaftState;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.harbinger.cluster.ReadPoint;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +22,11 @@ final class ReadLease {
     /** Renewals go on for this many ticks after the last read. */
     private static final int LINGER_TICKS = 25;
 
-    /** With more waiting than this, most reads would be touched, and looking would cost more than a round. */
-    private static final int MOST_KEYS = 128;
-
-    private static final int MOST_ENTRIES = 16;
-    private static final long[] NO_KEYS = {};
-
     private record Held(ReadPoint point, int term, long sleptMillis) {}
 
     private final Replica replica;
     private volatile @Nullable Held held;
     private volatile int wantedTicks;
-
-    /** What the entries that are logged and not applied touch; null for everything. */
-    private volatile long @Nullable [] unappliedKeys;
 
     ReadLease(Replica replica) {
         this.replica = replica;
@@ -47,11 +36,11 @@ final class ReadLease {
     @Nullable
     ReadPoint read(LongPredicate touched) {
         if (wantedTicks != LINGER_TICKS) {
-            wantedTicks = LINGER_TICKS;
+            want();
         }
-        Held lease = held;
-        long[] keys = unappliedKeys;
-        if (lease == null || keys == null || !isInForce(lease)) {
+        ReadPoint point = point();
+        long[] keys = replica.tail().unappliedKeys();
+        if (point == null || keys == null) {
             return null;
         }
         for (long key : keys) {
@@ -59,7 +48,22 @@ final class ReadLease {
                 return null;
             }
         }
-        return lease.point;
+        return point;
+    }
+
+    private void want() {
+        boolean first = !isWanted();
+        wantedTicks = LINGER_TICKS;
+        if (first) {
+            replica.loop().execute(() -> replica.step(() -> {})); // Its tail has no keys yet.
+        }
+    }
+
+    /** The round that began the lease, or null if none is in force. Thread-safe. */
+    @Nullable
+    ReadPoint point() {
+        Held lease = held;
+        return lease != null && isInForce(lease) ? lease.point : null;
     }
 
     private boolean isInForce(Held lease) {
@@ -87,31 +91,5 @@ final class ReadLease {
      */
     void take(ReadPoint point, int term, long sleptMillis) {
         held = new Held(point, term, sleptMillis);
-    }
-
-    /** On the replica's loop, after each step, and so before the leader or a follower can hear of a new entry. */
-    void advance() {
-        unappliedKeys = findUnappliedKeys();
-    }
-
-    /** Stops at an entry that touches everything, so a machine is asked about none that follow until it is applied. */
-    private long @Nullable [] findUnappliedKeys() {
-        RaftState state = replica.core.state;
-        long waiting = replica.core.lastIndex() - state.lastApplied();
-        if (waiting > (isWanted() ? MOST_ENTRIES : 0)) {
-            return null;
-        }
-        long[] all = NO_KEYS;
-        for (long index = state.lastApplied() + 1; index <= replica.core.lastIndex(); index++) {
-            long[] keys = state.log().getLogEntry(index).getOperation() instanceof EntryHolder holder
-                    ? holder.keys(replica.driver)
-                    : null;
-            if (keys == null || all.length + keys.length > MOST_KEYS) {
-                return null;
-            }
-            all = Arrays.copyOf(all, all.length + keys.length);
-            System.arraycopy(keys, 0, all, all.length - keys.length, keys.length);
-        }
-        return all;
     }
 }

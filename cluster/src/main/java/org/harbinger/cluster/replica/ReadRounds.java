@@ -9,16 +9,21 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.LogEnd;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the {@link ReadConfirmer} of all a server's groups on the loop that has its connections. So the questions of all
+ * Runs the {@link ReadConfirmer} and {@link QuorumReads} of all a server's groups on the loop that has its connections. So the questions of all
  * groups share one frame for each peer, and neither they nor their answers wait for a loop that is applying or
  * planning.
  */
 final class ReadRounds {
+    /** A round that has had no outcome for four seconds fails. One packet that is lost four times running takes three. */
+    static final int TIMEOUT_TICKS = 20;
+
     /**
      * After a batch of rounds the next waits this long for each group in it, up to a limit. So a busy server trades some
      * latency for far fewer frames and wake-ups, and a lone client does not.
@@ -28,12 +33,12 @@ final class ReadRounds {
     private static final long MOST_GAP_NANOS = 1_000_000;
 
     final Loop loop;
-    final RecentStalls stalls;
+    final SilentServers silentServers;
     final SlowServers slowServers;
     private final Clock clock;
     private final Outbox outbox;
     private final Map<Long, Replica> directory;
-    private final Queue<ReadConfirmer> wanting = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> wanting = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean due = new AtomicBoolean();
 
     /** Those that may have a question open, or a lease to renew. They are ticked until they have neither. */
@@ -47,7 +52,7 @@ final class ReadRounds {
         this.clock = host.clock();
         this.outbox = new Outbox(loop, rpc, Services.READS);
         this.directory = directory;
-        this.stalls = new RecentStalls(clock.monotonicNanos());
+        this.silentServers = new SilentServers(clock);
         this.slowServers = new SlowServers(clock);
         this.nextBatchNanos = clock.monotonicNanos();
     }
@@ -58,25 +63,50 @@ final class ReadRounds {
     }
 
     /** Thread-safe. */
-    void want(ReadConfirmer reads) {
-        wanting.add(reads);
+    void inNextBatch(Runnable beginRound) {
+        wanting.add(beginRound);
         if (!due.get() && due.compareAndSet(false, true)) {
             loop.execute(this::beginRounds);
         }
     }
 
-    /** Thread-safe. Each message is lost unless it is for the very replica that this server has. */
+    void keepTicking(ReadConfirmer reads) {
+        if (asking.isEmpty()) {
+            loop.schedule(ReplicaLane.TICK_NANOS, this::onTick);
+        }
+        asking.add(reads);
+    }
+
+    /** Thread-safe. */
     void receive(String fromServer, List<Envelope> envelopes) {
         loop.execute(() -> {
-            for (Envelope in : envelopes) {
-                Replica replica = directory.get(in.getGroup());
-                if (replica != null
-                        && in.getToId() == replica.seat.id()
-                        && in.getGeneration() == replica.generation()) {
-                    replica.reads.receive(new Seat(fromServer, in.getFromId()), in);
-                }
-            }
+            silentServers.heard(fromServer);
+            envelopes.forEach(in -> receive(new Seat(fromServer, in.getFromId()), in));
         });
+    }
+
+    private void receive(Seat from, Envelope in) {
+        Replica replica = addressee(in);
+        if (in.hasAskLogEnd()) {
+            LogTail tail = replica == null ? LogTail.NONE : replica.tail();
+            LogEnd.Builder end = LogEnd.newBuilder().setRound(in.getAskLogEnd());
+            if (tail.testifies()) {
+                end.setLast(tail.last());
+            }
+            send(from.server(), Messages.replyTo(in).setLogEnd(end).build());
+        } else if (replica != null && in.hasLogEnd()) {
+            replica.quorumReads.onAnswer(from, in.getLogEnd());
+        } else if (replica != null) {
+            replica.reads.receive(from, in);
+        }
+    }
+
+    /** Null unless this server has the very replica that a message is for. */
+    private @Nullable Replica addressee(Envelope in) {
+        Replica replica = directory.get(in.getGroup());
+        return replica != null && in.getToId() == replica.seat.id() && in.getGeneration() == replica.generation()
+                ? replica
+                : null;
     }
 
     void send(String toServer, Envelope envelope) {
@@ -93,12 +123,7 @@ final class ReadRounds {
         int groups = wanting.size();
         nextBatchNanos = clock.monotonicNanos() + Math.min(groups * GAP_NANOS_PER_GROUP, MOST_GAP_NANOS);
         for (int left = groups; left > 0; left--) {
-            ReadConfirmer reads = wanting.remove();
-            if (asking.isEmpty()) {
-                loop.schedule(ReplicaLane.TICK_NANOS, this::onTick);
-            }
-            asking.add(reads);
-            reads.beginRound();
+            wanting.remove().run();
         }
     }
 

@@ -7,7 +7,6 @@ import org.harbinger.runtime.Clock;
 
 /** The servers that this one has lately found too slow to lead. Thread-safe. */
 final class SlowServers {
-    /** Shorter than the memory of {@link RecentStalls}, so reads are still patient when such a server is tried again. */
     private static final long MEMORY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Clock clock;

@@ -24,9 +24,7 @@ final class PartCall extends ReplicaCall<ShardPart> {
                 terms(
                         request.query(),
                         0,
-                        Math.min(
-                                LocalParts.patienceMillis(request) + REPLY_MILLIS,
-                                gathering.patienceLeftNanos() / 1_000_000)));
+                        Math.min(request.waitLeftMillis() + REPLY_MILLIS, gathering.patienceLeftNanos() / 1_000_000)));
         this.request = request;
         this.gathering = gathering;
     }
@@ -34,6 +32,12 @@ final class PartCall extends ReplicaCall<ShardPart> {
     CompletableFuture<ShardPart> send() {
         start(null);
         return result;
+    }
+
+    /** Asks {@code server} first. */
+    CompletableFuture<ShardPart> sendTo(String server) {
+        prefer(server);
+        return send();
     }
 
     /** Waits only briefly for a better part than this: one replica's patience has been spent already. */
@@ -44,9 +48,7 @@ final class PartCall extends ReplicaCall<ShardPart> {
 
     @Override
     ByteString message(Attempt attempt) {
-        return PartCodec.encode(wantsSecondOpinion() ? request.withoutWait() : request).toBuilder()
-                .setSecondOpinion(wantsSecondOpinion())
-                .build()
+        return PartCodec.encode(wantsSecondOpinion() ? request.withoutWait() : request)
                 .toByteString();
     }
 

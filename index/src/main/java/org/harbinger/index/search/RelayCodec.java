@@ -16,14 +16,13 @@ import org.harbinger.index.search.wire.QueryReply;
 final class RelayCodec {
     private RelayCodec() {}
 
-    static AskQuery encode(long number, Query query, String app, boolean secondOpinion) {
+    static AskQuery encode(long number, Query query, String app) {
         AskQuery.Builder ask = AskQuery.newBuilder()
                 .setNumber(number)
                 .setQuery(PartCodec.encode(query))
                 .setFieldBits(query.projection().fieldBits())
                 .setListsRejected(query.projection().listsRejected())
-                .setApp(app)
-                .setSecondOpinion(secondOpinion);
+                .setApp(app);
         return (query.cursor() == null ? ask : ask.setCursor(query.cursor())).build();
     }
 

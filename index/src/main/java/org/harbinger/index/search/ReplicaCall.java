@@ -31,6 +31,7 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
     private final Duration timeout;
     private final List<PeerLinks.PeerLink> links;
     private final int first;
+    private PeerLinks.@Nullable PeerLink preferred;
 
     ReplicaCall(PeerLinks peers, List<String> members, FairQueue.Job job, Service service, Terms terms) {
         PeerLinks.View view = peers.seenFrom(job.loop());
@@ -56,6 +57,14 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
                 deadlineMillis * 1_000_000);
     }
 
+    /** Makes a server that has just been heard from the first to be asked, whatever is held against it. */
+    final void prefer(String server) {
+        preferred = links.stream()
+                .filter(link -> link.server().equals(server))
+                .findAny()
+                .orElse(null);
+    }
+
     abstract ByteString message(Attempt attempt);
 
     /** Tells the attempt what a reply means. */
@@ -66,7 +75,10 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
 
     @Override
     protected final PeerLinks.@Nullable PeerLink pick(List<PeerLinks.PeerLink> excluded, long nowNanos) {
-        return job.isClosed() ? null : Link.best(links, first, excluded, nowNanos);
+        if (job.isClosed()) {
+            return null;
+        }
+        return preferred != null && excluded.isEmpty() ? preferred : Link.best(links, first, excluded, nowNanos);
     }
 
     @Override

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
  * places of the sensors whose outcomes or pushes it brings. A charge shows in no answer.
  */
-final class TouchedPlaces implements LongPredicate {
+public final class TouchedPlaces implements LongPredicate {
     /** A key holds its degrees as floats, which are off by less than this. */
     private static final double SLACK_DEGREES = 2e-5;
 
     private final Area area;
     private @Nullable Shape shape;
 
-    TouchedPlaces(Area area) {
+    public TouchedPlaces(Area area) {
         this.area = area;
     }
 
@@ -60,10 +60,14 @@ final class TouchedPlaces implements LongPredicate {
             if (slot == SensorTable.NO_SLOT) {
                 return null;
             }
-            keys[i] = (long) Float.floatToRawIntBits((float) table.lat(slot)) << Integer.SIZE
-                    | Integer.toUnsignedLong(Float.floatToRawIntBits((float) table.lon(slot)));
+            keys[i] = key(table.lat(slot), table.lon(slot));
         }
         return keys;
+    }
+
+    static long key(double lat, double lon) {
+        return (long) Float.floatToRawIntBits((float) lat) << Integer.SIZE
+                | Integer.toUnsignedLong(Float.floatToRawIntBits((float) lon));
     }
 
     @Override

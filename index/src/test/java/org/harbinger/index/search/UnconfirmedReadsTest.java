@@ -29,8 +29,7 @@ class UnconfirmedReadsTest {
 
     private final CompletableFuture<ReadPoint> stalledRound = new CompletableFuture<>();
     private final Group group = standIn(Group.class, (_, method, _) -> switch (method.getName()) {
-        case "confirmRead" -> stalledRound;
-        case "stalledNanos" -> 0L;
+        case "confirmRead", "readByQuorum" -> stalledRound;
         case "equals", "isSound" -> true;
         default -> null;
     });

@@ -1,0 +1,56 @@
+package org.harbinger.cluster.replica;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.harbinger.runtime.Clock;
+
+/**
+ * The servers that have said nothing for so long after a question that reads no longer wait for them. All of a server's groups
+ * share it, so a server that is cut off finds that out once. For the loop of {@link ReadRounds}.
+ */
+final class SilentServers {
+    /** TCP sends a packet that is lost twice for the third time after 600 ms. Until then a loss looks just like a cut. */
+    private static final long PATIENCE_NANOS = Duration.ofMillis(750).toNanos();
+
+    /** Questions are looked at more often than this, so a longer gap was a stall of this process, or had none open. */
+    private static final long LONGEST_GAP_NANOS = 2 * QuorumReads.TICK_NANOS;
+
+    /** A server that has not been asked for this long may be back, with nothing to say. */
+    private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private record Silence(long sinceListenedNanos, long askedAtNanos) {}
+
+    private final Clock clock;
+    private final Map<String, Silence> silences = new HashMap<>();
+    private long listenedNanos;
+    private long lookedAtNanos;
+
+    SilentServers(Clock clock) {
+        this.clock = clock;
+        this.lookedAtNanos = clock.monotonicNanos();
+    }
+
+    void asked(String server) {
+        look();
+        Silence known = silences.get(server);
+        boolean goesOn = known != null && lookedAtNanos - known.askedAtNanos < MEMORY_NANOS;
+        silences.put(server, new Silence(goesOn ? known.sinceListenedNanos : listenedNanos, lookedAtNanos));
+    }
+
+    void heard(String server) {
+        silences.remove(server);
+    }
+
+    boolean contains(String server) {
+        look();
+        Silence silence = silences.get(server);
+        return silence != null && listenedNanos - silence.sinceListenedNanos >= PATIENCE_NANOS;
+    }
+
+    private void look() {
+        long nowNanos = clock.monotonicNanos();
+        listenedNanos += Math.min(nowNanos - lookedAtNanos, LONGEST_GAP_NANOS);
+        lookedAtNanos = nowNanos;
+    }
+}

@@ -1,0 +1,87 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.cluster.QuorumRead;
+import org.harbinger.cluster.ReadPoint;
+import org.harbinger.core.search.Vouch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proof that a replica has every sensor in a search's area, and their latest readings but for a few.
+ *
+ * @param doubted the {@link TouchedPlaces keys} of the sensors for which another replica may have shown a later reading
+ */
+public record ReadProof(Vouch vouch, LongSet doubted) {
+    /** As a term's start, it lets no reading verify. */
+    static final long NO_TERM = Long.MAX_VALUE;
+
+    /** A reading that came after a stamp is taken to be as old as the stamp, so an older one would verify it only briefly. */
+    private static final long OLDEST_STAMP_NANOS = 3_000_000_000L;
+
+    /** Encodes {@link ShardMachine#readStamp}. */
+    static ByteString stamp(long tickMillis, long termStartMillis) {
+        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(tickMillis)
+                .putLong(termStartMillis)
+                .array());
+    }
+
+    private static Vouch vouch(ReadPoint point) {
+        ByteBuffer stamp = point.stamp().asReadOnlyByteBuffer();
+        return new Vouch(stamp.getLong(), stamp.getLong(), point.askedAtNanos());
+    }
+
+    /** For a search that began before the leader was asked. */
+    public static ReadProof confirmed(ReadPoint point) {
+        return new ReadProof(vouch(point), LongSet.of());
+    }
+
+    /** For a search that begins now, under a lease. */
+    public static ReadProof leased(ReadPoint point, long nowNanos) {
+        return new ReadProof(vouch(point).heldUntil(nowNanos), LongSet.of());
+    }
+
+    /** For a search that begins now. Null if an entry in doubt may change more in its area than readings. */
+    public static @Nullable ReadProof byQuorum(QuorumRead.Proof proof, ShardMachine shard, Area area, long nowNanos) {
+        long[] keys = proof.unappliedKeys();
+        if (keys == null) {
+            return null;
+        }
+        TouchedPlaces touched = new TouchedPlaces(area);
+        LongSet doubted = new LongOpenHashSet(0);
+        for (long key : keys) {
+            if (touched.test(key)) {
+                doubted.add(key);
+            }
+        }
+        ReadPoint last = proof.lastPoint();
+        Vouch vouch = last != null && nowNanos - last.askedAtNanos() < OLDEST_STAMP_NANOS
+                ? vouch(last).heldUntil(nowNanos)
+                : new Vouch(shard.lastTickMillis(), NO_TERM, nowNanos);
+        return new ReadProof(vouch, doubted);
+    }
+
+    /** Whether it gives the answer that a leader's confirmation would. */
+    public boolean isFlawless() {
+        return doubted.isEmpty() && vouch.termStartMillis() != NO_TERM;
+    }
+
+    /** Makes the doubted sensors unchecked, and takes their readings out, so that no {@code seq} goes back. */
+    public void hideDoubted(Rows rows) {
+        for (int row = 0; !doubted.isEmpty() && row < rows.size(); row++) {
+            if (doubted.contains(TouchedPlaces.key(rows.lat(row), rows.lon(row)))) {
+                rows.setReading(row, Double.NaN, 0, 0);
+                rows.setLabel(row, Label.UNCHECKED);
+                rows.setReason(row, Reason.NOT_WAITED);
+            }
+        }
+    }
+}
