@@ -1,4 +1,4 @@
-# The first lost packets after a calm make answers incomplete (open)
+# The first lost packets after a calm make answers incomplete
 
 **How it showed.** [An independent check](promise-check.md) of real servers had 2 incomplete pages of 1,162, 2 s after a server began to lose 10% of its packets (P29). They said that they were incomplete.
 That run was not traced. The simulation shows the same, if every link begins to lose 10% after over a minute of calm: in 19 of 20 seeds, and only for searches sent in the first 0.8 s of 8.
@@ -19,3 +19,5 @@ The last cures it, and was not kept. To a follower, lost packets look like a lea
 That test failed at 300 and at 700 ms. So did `SlowServerTest.leadersStayWhenAllAreSlow`, with 16 incomplete answers of 180 at 700 ms, for a reason that was not traced. Neither test was changed.
 
 **Test.** `LossyNetworkTest.soDoesALossThatBeginsAfterALongCalm` is expected to fail.
+
+**Outcome.** Fixed by [reads without a leader](reads-without-a-leader.md). A paused leader no longer makes a search wait, so the wait for a silent *quorum* could become 750 ms. The test passes, and so did 76 other seeds on three and five servers, with no incomplete answer in 31,160.

@@ -29,7 +29,7 @@ class QuorumReadModelTest {
     @ParameterizedTest
     @ValueSource(strings = "BUG=BARRED_VOTER_ANSWERS SERVERS=3")
     void aPlantedBugLetsOneFindIt(String parameters) throws Exception {
-        assertThat(search(parameters, "-O0")).containsPattern("assertion violated.*noFurther");
+        assertThat(search(parameters, "-O0")).containsPattern("assertion violated.*needed");
     }
 
     @ParameterizedTest
@@ -68,7 +68,7 @@ class QuorumReadModelTest {
                 "SERVERS=5 GOAL=7 RESTARTERS=2 CANDIDATES=8 ENTRIES=3"
             })
     void noneDoesInALargeConfiguration(String parameters) throws Exception {
-        assertSafe(search(parameters, "-O2"));
+        assertSafe(search(parameters, "-O1"));
     }
 
     private String search(String parameters, String optimisation) throws IOException, InterruptedException {

@@ -1,0 +1,53 @@
+# Reads without a leader
+
+## The problem
+
+When a leader paused or was cut off, its shards' leases lapsed within 300 ms, and the election took about 900. In between, no replica could prove that it was current, and answers were incomplete. Two rules of patience tried to make that bearable:
+200 ms for a first stall, and 3.5 s for a minute after any other. The first made [lost packets cost answers](bug-first-lost-packet.md). The second made a server that was cut off hold every query for 3.5 s.
+[The manual](../docs/contributing/reads.md) has the rule that replaced them, and the argument for it.
+
+## Which quorum
+
+A prototype for three voters took the answer of any one other. For every size there were three candidates.
+
+| The voters that are no further ahead must | Verdict |
+|---|---|
+| Meet every quorum, as for the leader's confirmation | Two of four would do, and one of two. We began with this. But such a set needs no leader, so nothing would ever stop it: after a forced recovery on the other side of a cut, it would give stale answers for ever and call them complete. |
+| Meet every quorum of the committed configuration, the latest and its successors, as for the restart gate | The same flaw, and more to explain. |
+| **Be a quorum of the latest configuration** | Built. It is the condition for winning an election, so Raft's own argument covers joint configurations and members that have left. |
+
+## A replica that is behind
+
+A leader that fails may have sent its last entry to only some followers. The others can prove nothing until the election.
+
+| Option | Verdict |
+|---|---|
+| Followers send each other the missing entries | A second way into the log, beside Raft's. Not built. |
+| The answer names what the missing entries touch | The keys of applied entries are gone, and cannot be made again. Not built. |
+| **The search gets its part from the voter that is ahead** | Built, since servers already fetch parts from each other. |
+
+A replica whose leader still answers, and which only waits for its own busy loop, does not pass searches on for the first 200 ms. Otherwise an overload, which starves those loops first, would send two thirds of all parts over the network. That is reasoned, and was not measured.
+
+## One patience in place of two
+
+We expected to need a patience that adapts to a lossy network, and tried a fixed one first. The difference is what is timed. The old rule timed a whole round on one link. The new one times *silence*, and only matters when so many servers are silent that no quorum is left.
+In the simulation every link lost 10% of its packets, with 20 searches a second:
+
+| | Servers | Seeds with an incomplete answer, before | After |
+|---|--:|--:|--:|
+| The loss begins after a calm; 8 s | 3 | 19 of 20 | 0 of 30 |
+| | 5 | Not run | 0 of 8 |
+| With 20 to 40 ms of delay as well; 33 s | 3 | Not run | 0 of 30 |
+| | 5 | Not run | 0 of 8 |
+
+So `RecentStalls`, the stall timers of each replica, and the flag by which a second opinion was refused early are all gone. The simulation's TCP does not double its timeout, so a real link can be silent for longer.
+The price is that a server which is cut off holds its first searches for 750 ms, where the first rule held them for 200.
+
+`FailoverTest.shouldMakeOnlyTheFirstQueriesWaitForAPausedLeader` required some incomplete answers. It now requires that every answer is whole and takes under 20 ms, on three, four and five servers. That found two faults in the first version.
+A replica that nobody had read had no keys for its unapplied entries until its next tick, 189 ms later. And a search that met the new leader's first entry slept 20 ms before it looked again.
+
+## The model
+
+A read changes no state, so it needs no steps in the model. Each stale log collects the servers that were at any moment willing to answer for it. That covers answers that are not simultaneous, which is where [the gate's model had gone wrong](five-voters.md), for only a few times as many states.
+
+The first version reported a violation during a change of members. The fault was the observer's. It called a log stale as soon as it lacked any commit, and so counted an answer from before the second commit toward a read that had begun after it. The read now follows one chosen entry.
