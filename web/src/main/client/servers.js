@@ -1,11 +1,13 @@
 /** @import { Options } from "./types.js" */
 import { Budget, HEDGE, RETRY, SECOND_OPINION } from "./budget.js";
 import { nowMs } from "./clock.js";
+import { Latency } from "./latency.js";
+import { Link } from "./link.js";
+import { Pacer } from "./pacer.js";
 
 const FIRST_PAUSE_MS = 200;
 const LONGEST_PAUSE_MS = 1000;
-/** Outside a browser each takes a connection of its own. */
-const MOST_UNDER_WAY = 1024;
+const SECOND_OPINION_MS = 1000;
 const LONGEST_REPLY_BYTES = 64 << 20;
 
 /** A request that was refused, or that no server answered (status 503). */
@@ -38,27 +40,27 @@ export class Unanswered extends HarbingerError {
  * @property {(body: any) => boolean} isComplete throws if the body is no answer at all
  * @property {AbortSignal} [signal]
  */
-/** @typedef {{server: number, body: any, headers: Headers, complete: boolean, sentMs: number}} Arrival */
+/** @typedef {{server: number, body: any, headers: Headers, complete: boolean, sentMs: number, tookMs: number}} Arrival */
 /** @typedef {{server: number, error: HarbingerError, unreachable?: boolean}} Failure */
 
 /**
  * Gets each read answered by some server. The one that last gave a complete answer is asked first. The next is asked
- * when it fails, or as well when it is late. An incomplete answer, or a 429, is worth one other server's opinion.
+ * when it fails, or as well when it is late by the measured latency, or its `Link` says to leave.
+ * An incomplete answer, or a 429, is worth one other server's opinion.
  * If none of those asked has a complete answer, the next read turns to those that come after them.
  * Leaving one server that cannot be reached is free, as is leaving a silent one for the one that has since been preferred.
  * Every other repeat is paid for from the budget.
  */
 export class Servers {
-  #urls;
+  #links;
   #headers;
   #patienceMs;
   #timeoutMs;
   #preferred = 0;
   /** @type {number | undefined} The last server that a read asked in vain, unless one has had a complete answer since. */
   #lastInVain;
-  /** @type {number[]} By server, when it last replied. */
-  #heardMs = [];
-  #underWay = 0;
+  #latency = new Latency();
+  #pacer = new Pacer();
   #budget = new Budget();
   #lastRefusal = new HarbingerError(429, "the servers are refusing most requests");
 
@@ -66,23 +68,32 @@ export class Servers {
    * @param {string[]} urls
    * @param {Options} options
    */
-  constructor(urls, { apiKey, patienceMs = 500, timeoutMs = 5000 }) {
+  constructor(urls, { apiKey, patienceMs, timeoutMs = 5000 }) {
     if (urls.length === 0) throw new TypeError("give at least one server's URL");
-    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+    this.#links = urls.map((url) => new Link(new URL(url).href.replace(/\/$/, ""), () => this.#lateMs()));
     this.#headers = new Headers(apiKey ? { "X-Api-Key": apiKey } : {});
-    this.#patienceMs = milliseconds("patienceMs", patienceMs);
+    this.#patienceMs = patienceMs === undefined ? undefined : milliseconds("patienceMs", patienceMs);
     this.#timeoutMs = milliseconds("timeoutMs", timeoutMs);
+  }
+
+  #lateMs() {
+    return this.#patienceMs ?? this.#latency.lateMs();
   }
 
   /** @param {Request} request */
   async get(request) {
-    if (this.#underWay >= MOST_UNDER_WAY) throw new HarbingerError(429, "this client has too many requests under way");
+    const heldFromMs = performance.now();
     if (!this.#budget.admit()) throw this.#lastRefusal;
+    if (!(await this.#pacer.awaitTurn())) throw new HarbingerError(429, "this client has too many requests under way");
     const finished = new AbortController();
     const signal = request.signal ? AbortSignal.any([request.signal, finished.signal]) : finished.signal;
-    this.#underWay++;
+    const first = this.#links[this.#preferred];
+    let leave = () => {};
+    /** @type {Promise<undefined>} */
+    const deserted = new Promise((resolve) => (leave = () => resolve(undefined)));
+    if (request.waitMs > 0 && this.#links.length > 1) first.watch(leave);
     try {
-      const arrival = await this.#race({ ...request, signal });
+      const arrival = await this.#race({ ...request, signal }, heldFromMs + request.waitMs + this.#timeoutMs, deserted);
       this.#budget.answered();
       return arrival;
     } catch (error) {
@@ -92,19 +103,22 @@ export class Servers {
       }
       throw error;
     } finally {
-      this.#underWay--;
+      this.#pacer.ended();
+      first.unwatch(leave);
       finished.abort();
     }
   }
 
   /**
    * @param {Request & {signal: AbortSignal}} request
+   * @param {number} deadlineMs
+   * @param {Promise<undefined>} deserted resolves if the first server is not worth waiting for
    * @returns {Promise<Arrival>}
    */
-  async #race(request) {
+  async #race(request, deadlineMs, deserted) {
     // Not by nowMs, which leaps ahead when the wall clock steps, and would leave no time for the next server.
     const startMs = performance.now();
-    const count = this.#urls.length;
+    const count = this.#links.length;
     const first = this.#preferred;
     let last = this.#lastInVain === undefined || (this.#lastInVain + 1) % count === first ? first : this.#lastInVain;
     let askedAnother = false;
@@ -122,21 +136,21 @@ export class Servers {
     };
     /** @type {HarbingerError} */
     let error = new Unanswered("no server answered in time");
-    let deadlineMs = startMs + request.waitMs + this.#timeoutMs;
     let [opinionsLeft, failures, silences, freeMoves] = [Math.min(2, count), 0, 0, 1];
     while (performance.now() < deadlineMs) {
       const quietMs =
         underWay.size > 0
-          ? Math.max(0, startMs + request.waitMs - performance.now()) + this.#patienceMs * 2 ** silences
+          ? Math.max(0, startMs + request.waitMs - performance.now()) + this.#lateMs() * 2 ** silences
           : Math.min(FIRST_PAUSE_MS * 2 ** (failures / count - 1), LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
-      const outcome = await firstWithin(Math.min(quietMs, deadlineMs - performance.now()), [...underWay.values()]);
+      const awaited = [...underWay.values(), ...(silences === 0 && !askedAnother ? [deserted] : [])];
+      const outcome = await firstWithin(Math.min(quietMs, deadlineMs - performance.now()), awaited);
       request.signal.throwIfAborted();
       if (!outcome) {
         const need = underWay.size > 0 && silences++ === 0 ? HEDGE : RETRY;
         // It may have answered others while it held this one for a reading.
-        const quietSinceMs = Math.max(startMs, performance.now() - this.#patienceMs);
+        const quietSinceMs = Math.max(startMs, performance.now() - this.#lateMs());
         const forsaken = (/** @type {number} */ server) =>
-          server !== this.#preferred && (this.#heardMs[server] ?? -Infinity) < quietSinceMs;
+          server !== this.#preferred && this.#links[server].heardMs < quietSinceMs;
         const free = underWay.size > 0 && [...underWay.keys()].every(forsaken) && freeMoves-- > 0;
         if (free) last = (this.#preferred + count - 1) % count;
         if (performance.now() < deadlineMs) askNext(() => free || this.#budget.trySpend(need));
@@ -157,10 +171,14 @@ export class Servers {
       } else if (outcome.complete) {
         this.#preferred = outcome.server;
         this.#lastInVain = undefined;
+        this.#links[outcome.server].wonRace();
+        if (request.waitMs === 0) this.#latency.add(outcome.tookMs);
+        if (underWay.has(first)) this.#links[first].lostRace();
         return outcome;
       } else {
         incomplete = outcome;
-        deadlineMs = Math.min(deadlineMs, Math.max(performance.now(), startMs + request.waitMs) + 2 * this.#patienceMs);
+        const opinionMs = Math.max(SECOND_OPINION_MS, 2 * this.#lateMs());
+        deadlineMs = Math.min(deadlineMs, Math.max(performance.now(), startMs + request.waitMs) + opinionMs);
       }
       if (--opinionsLeft === 0) break;
       if (underWay.size === 0) askNext(() => this.#budget.trySpend(incomplete ? SECOND_OPINION : HEDGE));
@@ -178,15 +196,22 @@ export class Servers {
    * @returns {Promise<Arrival | Failure>} never a rejection
    */
   async #ask(server, { path, isComplete, signal }, spentMs) {
-    const url = this.#urls[server];
+    const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
       // An answer from a cache would be verified from the wrong moment.
       const response = await fetch(url + path(spentMs), { headers: this.#headers, signal, cache: "no-store" });
-      this.#heardMs[server] = performance.now();
+      this.#links[server].heardMs = performance.now();
       if (response.ok) {
         const body = await jsonOf(response);
-        return { server, body, headers: response.headers, complete: isComplete(body), sentMs };
+        return {
+          server,
+          body,
+          headers: response.headers,
+          complete: isComplete(body),
+          sentMs,
+          tookMs: nowMs() - sentMs,
+        };
       }
       const { detail = `${url} answered ${response.status}`, parameter } = await jsonOf(response).catch(() => ({}));
       return { server, error: new HarbingerError(response.status, detail, parameter) };
@@ -224,7 +249,7 @@ function jsonOf({ body }) {
 /**
  * @template T
  * @param {number} limitMs
- * @param {Promise<T>[]} promises
+ * @param {Promise<T | undefined>[]} promises
  * @returns {Promise<T | undefined>}
  */
 function firstWithin(limitMs, promises) {

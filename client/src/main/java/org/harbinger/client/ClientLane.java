@@ -1,5 +1,6 @@
 package org.harbinger.client;
 
+import org.harbinger.api.failover.Latency;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class ClientLane {
     private static final int MAX_CALLS = 8192;
 
+    private static final long FIRST_LATE_NANOS = 70_000_000;
+
     /** A server is crowded with this many more requests under way than twice the average. */
     private static final int CROWD_SURPLUS = 3;
 
@@ -32,6 +35,8 @@ final class ClientLane {
     private final Holders holders;
     private final Throttle throttle = new Throttle();
     private final SendPacer pacer;
+    private final Latency nearbySearches = new Latency(FIRST_LATE_NANOS);
+    private final Latency wideSearches = new Latency(FIRST_LATE_NANOS);
 
     /** Whether answers cost so much to encode that it is worth a second server's time to take that from a crowded holder. */
     private final boolean overflows;
@@ -117,6 +122,15 @@ final class ClientLane {
 
     Caller caller() {
         return caller;
+    }
+
+    /** Other requests are too few, and too unlike one another, to be measured together. */
+    Latency latencyOf(ApiRequest<?> request) {
+        if (request.kind() != ApiRequest.Kind.SEARCH) {
+            return new Latency(FIRST_LATE_NANOS);
+        }
+        Holders.Place place = request.place();
+        return place == null || place.isEverywhere() ? wideSearches : nearbySearches;
     }
 
     Throttle throttle() {

@@ -33,6 +33,10 @@ final class Holders {
                     : null;
         }
 
+        boolean isEverywhere() {
+            return row == Integer.MIN_VALUE;
+        }
+
         private static int square(double degrees) {
             return (int) Math.floor(degrees * SQUARES_PER_DEGREE);
         }

@@ -16,7 +16,6 @@ import tools.jackson.core.JacksonException;
 
 /** A {@link Call} over HTTP, on its {@link ClientLane}. A round in which no server's certificate was trusted ends it. */
 final class HttpCall<T> extends Call<T, ServerLink> {
-    private static final long SLOW_NANOS = 70_000_000;
     private static final long DEADLINE_NANOS = 5_000_000_000L;
     private static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
     private static final String UNTRUSTED =
@@ -37,7 +36,7 @@ final class HttpCall<T> extends Call<T, ServerLink> {
                 new Terms(
                         request.kind() == ApiRequest.Kind.WRITE ? Repeats.ONE_AT_A_TIME : Repeats.ROUNDS,
                         request.waitNanos(),
-                        SLOW_NANOS,
+                        lane.latencyOf(request),
                         (request.kind() == ApiRequest.Kind.TICKETS ? TICKETS_DEADLINE_NANOS : DEADLINE_NANOS)
                                 - heldNanos));
         this.lane = lane;

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A broken connection, a damaged reply or an unavailable server moves on to the next.
  *   <li>A read that is late is sent elsewhere too, at growing intervals (Dean and Barroso, "The tail at scale", 2013).
- *       The first reply wins.
+ *       It is late by the measured {@link Latency}, or as soon as its server keeps losing such races. The first reply wins.
  *   <li>An overload or an incomplete answer is worth one other server's opinion: the first may be the one in trouble.
  * </ul>
  *
@@ -45,10 +45,10 @@ public abstract class Call<T, L extends Link> {
      * What a call may spend.
      *
      * @param waitNanos how long a healthy server may take on purpose
-     * @param slowNanos how much longer makes it late
+     * @param latency that of requests like this one, which says how much longer makes it late
      * @param deadlineNanos how much longer ends the call
      */
-    public record Terms(Repeats repeats, long waitNanos, long slowNanos, long deadlineNanos) {}
+    public record Terms(Repeats repeats, long waitNanos, Latency latency, long deadlineNanos) {}
 
     private final Caller caller;
     private final Terms terms;
@@ -65,6 +65,7 @@ public abstract class Call<T, L extends Link> {
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private boolean over;
     private boolean leftOneDown;
+    private boolean deserted;
     private @Nullable Refusal turnedAway;
     private @Nullable T incomplete;
     private String lastProblem = "no server answered in time";
@@ -73,7 +74,7 @@ public abstract class Call<T, L extends Link> {
         this.caller = caller;
         this.terms = terms;
         this.startNanos = caller.nowNanos();
-        this.repeatAtNanos = startNanos + terms.waitNanos + terms.slowNanos;
+        this.repeatAtNanos = startNanos + terms.waitNanos + terms.latency.lateNanos();
     }
 
     /** The best server that is not {@code excluded}, if there is any. */
@@ -111,11 +112,7 @@ public abstract class Call<T, L extends Link> {
         }
         boolean allDown = expectLife(nowNanos);
         if (incomplete != null) {
-            boolean overdue = allDown || Math.min(lateNanos, nowNanos - lastAttemptNanos) > terms.slowNanos;
-            if (overdue
-                    && !(terms.repeats == Repeats.ONE_ROUND && askAnother(Need.SECOND_OPINION, allDown, nowNanos))) {
-                succeed(incomplete);
-            }
+            awaitSecondOpinion(allDown, Math.min(lateNanos, nowNanos - lastAttemptNanos), nowNanos);
         } else if (lateNanos > terms.deadlineNanos) {
             giveUp();
         } else if (attempts.isEmpty()) {
@@ -125,6 +122,15 @@ public abstract class Call<T, L extends Link> {
             }
         } else if (terms.repeats != Repeats.ONE_AT_A_TIME) {
             hedgeIfLate(allDown, lateNanos, nowNanos);
+        }
+    }
+
+    /** A server goes on to the next replica, and its client may still ask elsewhere. A client's second opinion is the last. */
+    private void awaitSecondOpinion(boolean allDown, long lateNanos, long nowNanos) {
+        boolean oneRound = terms.repeats == Repeats.ONE_ROUND;
+        boolean overdue = allDown || lateNanos > (oneRound ? terms.latency.hopelessNanos() : OVERDUE_NANOS);
+        if (overdue && !((oneRound || allDown) && askAnother(Need.SECOND_OPINION, allDown, nowNanos))) {
+            giveUp();
         }
     }
 
@@ -140,7 +146,7 @@ public abstract class Call<T, L extends Link> {
 
     private void hedgeIfLate(boolean allDown, long lateNanos, long nowNanos) {
         boolean due = nowNanos - repeatAtNanos >= 0;
-        if (!allDown && !due) {
+        if (!allDown && !due && !isDeserting(nowNanos)) {
             return;
         }
         if (terms.repeats == Repeats.ROUNDS) {
@@ -156,6 +162,13 @@ public abstract class Call<T, L extends Link> {
         if (allDown && !asked) {
             stranded();
         }
+    }
+
+    /** Whether its first server has just been outrun. It gets one try to leave for that reason. */
+    private boolean isDeserting(long nowNanos) {
+        boolean deserting = !deserted && tried.size() == 1 && tried.get(0).isOutrun(nowNanos);
+        deserted |= deserting;
+        return deserting;
     }
 
     /** Asks a server that is up and not yet tried, and says whether it could. */
@@ -175,7 +188,7 @@ public abstract class Call<T, L extends Link> {
         boolean leavingDown = !tried.isEmpty() && tried.get(tried.size() - 1).isDown();
         if (link != null && pay(Need.RETRY, oneRound || leavingDown, nowNanos)) {
             attempt(link, nowNanos);
-            repeatAtNanos = nowNanos + Math.max(0, startNanos + terms.waitNanos - nowNanos) + terms.slowNanos;
+            repeatAtNanos = nowNanos + Math.max(0, startNanos + terms.waitNanos - nowNanos) + terms.latency.lateNanos();
         } else if (oneRound) {
             giveUp();
         } else {
@@ -202,22 +215,34 @@ public abstract class Call<T, L extends Link> {
         attempt.cancel = transmit(attempt);
     }
 
-    private void accept(T reply, L from, long nowNanos) {
+    /** Learns from a whole answer which servers are quick, and how quick that is. */
+    private void judgeRace(Attempt winner, long nowNanos) {
+        for (L worse : lacking) {
+            worse.shun(nowNanos);
+        }
+        if (terms.waitNanos == 0) {
+            terms.latency.add(nowNanos - winner.sentNanos);
+        }
+        winner.link.wonRace();
+        for (Attempt loser : attempts) {
+            if (winner.sentNanos - loser.sentNanos > terms.waitNanos) {
+                loser.link.lostRace(nowNanos);
+            }
+            if (lastAttemptNanos - loser.sentNanos > terms.waitNanos + OVERDUE_NANOS) {
+                loser.link.shun(nowNanos);
+            }
+        }
+    }
+
+    private void accept(T reply, Attempt from, long nowNanos) {
         if (isWhole(reply)) {
-            for (L worse : lacking) {
-                worse.shun(nowNanos);
-            }
-            for (Attempt loser : attempts) {
-                if (lastAttemptNanos - loser.sentNanos > terms.waitNanos + OVERDUE_NANOS) {
-                    loser.link.shun(nowNanos);
-                }
-            }
+            judgeRace(from, nowNanos);
             succeed(reply);
             return;
         }
         boolean first = incomplete == null;
         incomplete = reply;
-        lacking.add(from);
+        lacking.add(from.link);
         if (!first || (attempts.isEmpty() && !askAnother(Need.SECOND_OPINION, false, nowNanos))) {
             succeed(reply);
         }
@@ -328,7 +353,7 @@ public abstract class Call<T, L extends Link> {
 
         public void answered(T reply) {
             if (leave()) {
-                accept(reply, link, caller.nowNanos());
+                accept(reply, this, caller.nowNanos());
             }
         }
 

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** What one thread's {@link Call}s and {@link Link}s share: a budget, and one tick as their only timer. Not thread-safe. */
 public final class Caller {
-    private static final long TICK_NANOS = 10_000_000;
+    private static final long TICK_NANOS = 5_000_000;
 
     /** Runs a task later, on the caller's thread. */
     public interface Timer {

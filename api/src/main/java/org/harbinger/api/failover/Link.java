@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if a request expects life and
  * nothing has come for {@link #QUIET_NANOS}, the link pings, and if the silence lasts for its patience as well, the
  * server is <em>down</em>, as it is when a connection breaks. Any word from it brings it back.
+ *
+ * <p>A server that is cut off from the others still answers pings. It shows by losing races: a later request to another
+ * server is answered first. After a few in a row it is <em>outrun</em>, and is left for a moment.
  */
 public abstract class Link {
     public static final long USUAL_PATIENCE_NANOS = 60_000_000;
@@ -18,6 +21,10 @@ public abstract class Link {
     private static final long PING_TIMEOUT_NANOS = 2_000_000_000;
     private static final long FIRST_SHUN_NANOS = 500_000_000;
     private static final long LONGEST_SHUN_NANOS = 8_000_000_000L;
+
+    private static final int RACES_TO_LOSE = 3;
+    /** Brief, since one pause of a healthy server loses a few races too. It doubles until the server wins one. */
+    private static final long FIRST_OUTRUN_NANOS = 50_000_000;
 
     /** A server that comes back gets its share over this many times as long as it was away. */
     private static final int RAMP_PER_ABSENCE = 4;
@@ -33,6 +40,9 @@ public abstract class Link {
     private long heardNanos;
     private long shunnedUntilNanos;
     private long shunNanos;
+    private int lostInARow;
+    private long outrunUntilNanos;
+    private long outrunNanos;
     private long changedNanos;
     private long rampNanos;
     private long pingSentNanos;
@@ -43,6 +53,7 @@ public abstract class Link {
         this.patienceNanos = patienceNanos;
         this.heardNanos = caller.nowNanos();
         this.shunnedUntilNanos = heardNanos;
+        this.outrunUntilNanos = heardNanos;
         this.changedNanos = heardNanos;
         this.pingSentNanos = heardNanos;
     }
@@ -93,7 +104,7 @@ public abstract class Link {
     }
 
     public final boolean isPreferred(long nowNanos) {
-        return !down && nowNanos - shunnedUntilNanos >= 0 && isInShare(nowNanos);
+        return !down && nowNanos - shunnedUntilNanos >= 0 && !isOutrun(nowNanos) && isInShare(nowNanos);
     }
 
     /** A new process is slow until its code is compiled, and one that was paused has a backlog. */
@@ -133,6 +144,23 @@ public abstract class Link {
             shunNanos = Math.min(Math.max(relapse ? 2 * shunNanos : 0, FIRST_SHUN_NANOS), LONGEST_SHUN_NANOS);
             shunnedUntilNanos = nowNanos + shunNanos;
         }
+    }
+
+    final void lostRace(long nowNanos) {
+        lostInARow = Math.min(lostInARow + 1, RACES_TO_LOSE);
+        if (lostInARow == RACES_TO_LOSE && !isOutrun(nowNanos)) {
+            outrunNanos = Math.min(Math.max(2 * outrunNanos, FIRST_OUTRUN_NANOS), LONGEST_SHUN_NANOS);
+            outrunUntilNanos = nowNanos + outrunNanos;
+        }
+    }
+
+    final void wonRace() {
+        lostInARow = 0;
+        outrunNanos = 0;
+    }
+
+    final boolean isOutrun(long nowNanos) {
+        return nowNanos - outrunUntilNanos < 0;
     }
 
     final void began() {

@@ -23,6 +23,8 @@ class CallTest {
     private long order;
     private final Caller caller = new Caller(() -> nowNanos, this::schedule, new Random(1));
     private final List<Server> servers = List.of(new Server(), new Server(), new Server());
+    private final Latency latency = new Latency(40 * MILLI);
+    private long waitMillis;
     private final List<Long> tookMillis = new ArrayList<>();
 
     @Test
@@ -37,12 +39,52 @@ class CallTest {
     }
 
     @Test
+    void aSlowNetworkIsSoonTakenForNormal() {
+        servers.forEach(server -> server.replyMillis = 300);
+        offer(1_000);
+        servers.forEach(server -> server.asked = 0);
+
+        offer(5_000);
+
+        assertThat(servers.stream().mapToInt(server -> server.asked).sum()).isEqualTo(5_000);
+    }
+
+    @Test
+    void aServerThatAnswersOnlyPingsIsLeftUntilItWinsAgain() {
+        Server cutOff = servers.get(0);
+        offer(5_000);
+        cutOff.replyMillis = 60_000;
+        cutOff.asked = 0;
+
+        offer(6_000);
+        assertThat(tookMillis).hasSize(11_000).allMatch(millis -> millis <= 16);
+        assertThat(cutOff.asked).isLessThan(60);
+
+        cutOff.replyMillis = 1;
+        offer(6_000);
+        assertThat(cutOff.asked).isGreaterThan(1_500);
+    }
+
+    @Test
+    void aCallThatMayWaitLeavesWithTheOthers() {
+        offer(5_000);
+        servers.get(0).replyMillis = 60_000;
+        waitMillis = 1_000;
+        new Asking(0).start(null);
+        waitMillis = 0;
+
+        offer(100);
+
+        assertThat(tookMillis).hasSize(5_101).allMatch(millis -> millis <= 30);
+    }
+
+    @Test
     void aSilentServerIsLeftUntilItIsHeardAgain() {
         Server paused = servers.get(0);
         offer(5_000);
         paused.silent = true;
         offer(200);
-        assertThat(tookMillis).hasSize(5_200).allMatch(millis -> millis <= 60);
+        assertThat(tookMillis).hasSize(5_200).allMatch(millis -> millis <= 16);
 
         paused.asked = 0;
         offer(20_000);
@@ -114,7 +156,7 @@ class CallTest {
         private final long startNanos = nowNanos;
 
         Asking(int first) {
-            super(caller, new Terms(Repeats.ONE_ROUND, 0, 40 * MILLI, 4_000 * MILLI));
+            super(caller, new Terms(Repeats.ONE_ROUND, waitMillis * MILLI, latency, 4_000 * MILLI));
             this.first = first;
         }
 

@@ -21,10 +21,9 @@ final class PartCall extends ReplicaCall<ShardPart> {
                 members,
                 gathering.job(),
                 Service.PART,
-                terms(
-                        request.query(),
-                        0,
-                        Math.min(request.waitLeftMillis() + REPLY_MILLIS, gathering.patienceLeftNanos() / 1_000_000)));
+                request.query(),
+                0,
+                Math.min(request.waitLeftMillis() + REPLY_MILLIS, gathering.patienceLeftNanos() / 1_000_000));
         this.request = request;
         this.gathering = gathering;
     }

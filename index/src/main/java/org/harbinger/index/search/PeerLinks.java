@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import org.harbinger.api.failover.Latency;
+import org.harbinger.api.Query;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,6 +45,8 @@ final class PeerLinks {
         private final Loop loop;
         private final Caller caller;
         private final Map<String, PeerLink> links = new HashMap<>();
+        private final Latency nearbyQueries = new Latency(40_000_000);
+        private final Latency wideQueries = new Latency(250_000_000);
 
         private View(Loop loop) {
             this.loop = loop;
@@ -52,6 +56,10 @@ final class PeerLinks {
 
         Caller caller() {
             return caller;
+        }
+
+        Latency latencyOf(Query query) {
+            return query.area().hasDistances() ? nearbyQueries : wideQueries;
         }
 
         PeerLink linkTo(String server) {

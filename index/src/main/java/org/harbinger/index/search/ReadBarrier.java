@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One read's wait for proof that its replica is current, when no lease gives that at once. Confined to the read's loop.
  *
  * <p>It asks the leader first, whose proof leaves nothing in doubt. If that is late it asks a quorum as well, and takes the
- * first proof that will do. It ends without one once no quorum can be reached, unless the query may wait.
+ * first proof that will do. It ends without one once no quorum can be reached, so that the client goes elsewhere.
  */
 abstract class ReadBarrier {
     /** The longest that a read waits while a quorum still answers. An election takes much less. */
@@ -135,11 +135,7 @@ abstract class ReadBarrier {
                     close();
                 }
             }
-            case null -> {
-                if (!mayWait) {
-                    end(null);
-                }
-            }
+            case null -> end(null);
         }
     }
 

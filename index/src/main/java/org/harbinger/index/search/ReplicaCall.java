@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import java.util.Collections;
+import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,11 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's {@link Call} to the other servers that hold a shard. Confined to its job's loop. */
 abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
-    /** A replica that is slower than this may be paused or cut off, so the next is asked as well. */
-    private static final long SLOW_NANOS = 40_000_000;
-
-    private static final long LARGE_SLOW_NANOS = 250_000_000;
-
     final CompletableFuture<T> result = new CompletableFuture<>();
     final FairQueue.Job job;
 
@@ -30,31 +27,25 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
     private final Service service;
     private final Duration timeout;
     private final List<PeerLinks.PeerLink> links;
-    private final int first;
     private PeerLinks.@Nullable PeerLink preferred;
 
-    ReplicaCall(PeerLinks peers, List<String> members, FairQueue.Job job, Service service, Terms terms) {
+    /** {@code waitMillis} and {@code deadlineMillis} are those of its {@link Terms}. */
+    ReplicaCall(PeerLinks peers, List<String> members, FairQueue.Job job, Service service, Query query, long waitMillis, long deadlineMillis) {
         PeerLinks.View view = peers.seenFrom(job.loop());
-        super(view.caller(), terms);
+        super(view.caller(), new Terms(Repeats.ONE_ROUND, waitMillis * 1_000_000, view.latencyOf(query), deadlineMillis * 1_000_000));
         this.job = job;
         this.rpc = peers.rpc();
         this.service = service;
-        this.timeout = Duration.ofNanos(2 * (terms.waitNanos() + terms.deadlineNanos()));
+        this.timeout = Duration.ofMillis(2 * (waitMillis + deadlineMillis));
         this.links = new ArrayList<>(members.size());
         for (String server : members) {
             if (!server.equals(rpc.self())) {
                 links.add(view.linkTo(server));
             }
         }
-        this.first = links.isEmpty() ? 0 : view.caller().random().nextInt(links.size());
-    }
-
-    static Terms terms(Query query, long waitMillis, long deadlineMillis) {
-        return new Terms(
-                Repeats.ONE_ROUND,
-                waitMillis * 1_000_000,
-                query.area().hasDistances() ? SLOW_NANOS : LARGE_SLOW_NANOS,
-                deadlineMillis * 1_000_000);
+        // The least busy comes first, so a place in great demand is spread over all its holders.
+        Collections.shuffle(links, view.caller().random());
+        links.sort(Comparator.comparingInt(Link::underWay));
     }
 
     /** Makes a server that has just been heard from the first to be asked, whatever is held against it. */
@@ -78,7 +69,7 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
         if (job.isClosed()) {
             return null;
         }
-        return preferred != null && excluded.isEmpty() ? preferred : Link.best(links, first, excluded, nowNanos);
+        return preferred != null && excluded.isEmpty() ? preferred : Link.best(links, 0, excluded, nowNanos);
     }
 
     @Override

@@ -113,6 +113,7 @@ class LeaderlessReadsTest {
         }
 
         assertThat(searchAtOnce(leader, TestCluster.nearby()).complete()).isFalse();
+        assertThat(searchAtOnce(leader, TestCluster.nearby().withWaitMillis(1_000)).complete()).isFalse();
     }
 
     private void cutLeaderOffOnce(BooleanSupplier condition) {
