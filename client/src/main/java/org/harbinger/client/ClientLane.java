@@ -1,6 +1,5 @@
 package org.harbinger.client;
 
-import org.harbinger.api.failover.Latency;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.random.RandomGenerator;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.api.failover.Caller;
+import org.harbinger.api.failover.Latency;
 import org.harbinger.api.failover.Link;
 import org.harbinger.client.transport.Transport;
 import org.jspecify.annotations.Nullable;

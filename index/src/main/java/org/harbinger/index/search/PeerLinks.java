@@ -1,7 +1,5 @@
 package org.harbinger.index.search;
 
-import org.harbinger.api.failover.Latency;
-import org.harbinger.api.Query;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.HashMap;
@@ -9,7 +7,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.Query;
 import org.harbinger.api.failover.Caller;
+import org.harbinger.api.failover.Latency;
 import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Service;

@@ -1,10 +1,10 @@
 package org.harbinger.index.search;
 
-import java.util.Collections;
-import java.util.Comparator;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Query;
@@ -30,9 +30,19 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
     private PeerLinks.@Nullable PeerLink preferred;
 
     /** {@code waitMillis} and {@code deadlineMillis} are those of its {@link Terms}. */
-    ReplicaCall(PeerLinks peers, List<String> members, FairQueue.Job job, Service service, Query query, long waitMillis, long deadlineMillis) {
+    ReplicaCall(
+            PeerLinks peers,
+            List<String> members,
+            FairQueue.Job job,
+            Service service,
+            Query query,
+            long waitMillis,
+            long deadlineMillis) {
         PeerLinks.View view = peers.seenFrom(job.loop());
-        super(view.caller(), new Terms(Repeats.ONE_ROUND, waitMillis * 1_000_000, view.latencyOf(query), deadlineMillis * 1_000_000));
+        super(
+                view.caller(),
+                new Terms(
+                        Repeats.ONE_ROUND, waitMillis * 1_000_000, view.latencyOf(query), deadlineMillis * 1_000_000));
         this.job = job;
         this.rpc = peers.rpc();
         this.service = service;

@@ -113,7 +113,9 @@ class LeaderlessReadsTest {
         }
 
         assertThat(searchAtOnce(leader, TestCluster.nearby()).complete()).isFalse();
-        assertThat(searchAtOnce(leader, TestCluster.nearby().withWaitMillis(1_000)).complete()).isFalse();
+        assertThat(searchAtOnce(leader, TestCluster.nearby().withWaitMillis(1_000))
+                        .complete())
+                .isFalse();
     }
 
     private void cutLeaderOffOnce(BooleanSupplier condition) {
