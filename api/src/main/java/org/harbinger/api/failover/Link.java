@@ -151,6 +151,7 @@ public abstract class Link {
         if (lostInARow == RACES_TO_LOSE && !isOutrun(nowNanos)) {
             outrunNanos = Math.min(Math.max(2 * outrunNanos, FIRST_OUTRUN_NANOS), LONGEST_SHUN_NANOS);
             outrunUntilNanos = nowNanos + outrunNanos;
+            doubt(nowNanos); // No request stays long enough to notice its silence.
         }
     }
 
@@ -173,7 +174,13 @@ public abstract class Link {
 
     /** A request has had reason to hear from the server since {@code fromNanos}. */
     final void expectLifeFrom(long fromNanos, long nowNanos) {
-        if (cancelPing == null && !down && Math.min(nowNanos - fromNanos, nowNanos - heardNanos) > QUIET_NANOS) {
+        if (Math.min(nowNanos - fromNanos, nowNanos - heardNanos) > QUIET_NANOS) {
+            doubt(nowNanos);
+        }
+    }
+
+    private void doubt(long nowNanos) {
+        if (cancelPing == null && !down) {
             caller.doubt(this);
             sendPing(nowNanos);
         }
