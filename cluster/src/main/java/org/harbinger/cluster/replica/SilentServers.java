@@ -34,8 +34,10 @@ final class SilentServers {
     void asked(String server) {
         look();
         Silence known = silences.get(server);
-        boolean goesOn = known != null && lookedAtNanos - known.askedAtNanos < MEMORY_NANOS;
-        silences.put(server, new Silence(goesOn ? known.sinceListenedNanos : listenedNanos, lookedAtNanos));
+        long sinceNanos = known != null && lookedAtNanos - known.askedAtNanos < MEMORY_NANOS
+                ? known.sinceListenedNanos
+                : listenedNanos;
+        silences.put(server, new Silence(sinceNanos, lookedAtNanos));
     }
 
     void heard(String server) {
