@@ -197,6 +197,12 @@ public final class Simulation {
         overdue.reversed().forEach(due::addFirst);
     }
 
+    /** The loop whose task runs. Another thread may see a value that is a moment old. */
+    @Nullable
+    SimLoop running() {
+        return running;
+    }
+
     boolean isRunning(SimLoop loop) {
         return running == loop;
     }

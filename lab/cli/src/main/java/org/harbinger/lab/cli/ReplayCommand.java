@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import org.harbinger.sim.TaskProfiler;
+import org.harbinger.sim.TaskProfiler.LongTask;
 import java.util.concurrent.Callable;
 import org.harbinger.api.Refusal;
 import org.harbinger.field.world.World;
@@ -32,6 +36,8 @@ import picocli.CommandLine.Spec;
         footer = "  harbinger replay scenarios/every-fault.yaml --servers 5 --out out/every-fault")
 @SuppressWarnings("NullAway.Init") // Set by picocli.
 final class ReplayCommand implements Callable<Integer> {
+    private static final int LONGEST_TASKS = 20;
+
     @Spec
     CommandSpec spec;
 
@@ -70,9 +76,29 @@ final class ReplayCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         Replay replay = new Replay(world, options.models(world), setup);
-        Report report = replay.run();
-        console.print(replay.describe(new ReportFiles(report)).write(options.out));
+        try (TaskProfiler profiler = new TaskProfiler(replay.rig().simulation())) {
+            Report report = replay.run();
+            console.print(replay.describe(new ReportFiles(report)).write(options.out));
+            console.flush();
+            printLongest(profiler.longest());
+            return report.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    /** These depend on the machine, so they stay out of the report, which a seed repeats exactly. */
+    private void printLongest(List<LongTask> tasks) {
+        PrintWriter console = spec.commandLine().getErr();
+        console.println("The longest tasks, in real CPU time:");
+        tasks.stream()
+                .limit(LONGEST_TASKS)
+                .forEach(task -> console.printf(
+                        Locale.ROOT,
+                        "%6d ms %s at %d s, and %d times over 10 ms: %s%n",
+                        task.cpu().toMillis(),
+                        task.onLoop() ? "on a loop" : "in the background",
+                        task.at().toSeconds(),
+                        task.count(),
+                        task.name()));
         console.flush();
-        return report.failures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 }
