@@ -2,10 +2,13 @@ package org.harbinger.index.directory;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /** The room that a write needs in the servers' heaps. */
@@ -40,9 +43,31 @@ public enum HeapRoom {
         return Attributes.of(sensor.attributes()).packed().length;
     }
 
-    /** Refuses the write if some server lacks this room. */
+    /** Refuses the write if any server lacks this room. */
     public void require(Topology topology) {
-        List<String> lacking = switch (this) {
+        refuseFor(lackedBy(topology));
+    }
+
+    /** Refuses to put a sensor at {@code home} if a holder of that shard, or of its id's directory partition, lacks this room. */
+    void require(Topology topology, String id, Home home) {
+        List<String> lacking = lackedBy(topology);
+        if (lacking.isEmpty()) {
+            return;
+        }
+        List<GroupEntry> partitions = topology.directoryGroups();
+        refuseFor(Stream.concat(
+                        Stream.of(partitions.get((int) DirectoryCalls.partitionOf(id, partitions.size()))),
+                        Stream.ofNullable(topology.group(
+                                topology.shardAt(home.getKind(), home.getCell()).group())))
+                .flatMap(group -> Stream.concat(group.getMembersList().stream(), group.getWantedList().stream()))
+                .filter(lacking::contains)
+                .distinct()
+                .sorted()
+                .toList());
+    }
+
+    private List<String> lackedBy(Topology topology) {
+        return switch (this) {
             case NONE -> List.of();
             case PASSING -> topology.cluster().getOverfullServersList();
             case LASTING -> topology.cluster().getFullServersList();
@@ -51,6 +76,9 @@ public enum HeapRoom {
                         ? topology.cluster().getFullServersList()
                         : topology.cluster().getCrowdedServersList();
         };
+    }
+
+    private void refuseFor(List<String> lacking) {
         if (!lacking.isEmpty()) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,

@@ -274,7 +274,9 @@ final class SensorWriter {
             Plan plan = call.judge(plans.get(i).in(topology), found.get(i), admission)
                     .leaving(found.get(i).sensor(), topology);
             outcomes.add(plan.outcomeIn(topology));
-            plan.room.require(topology);
+            if (plan.intent != null) {
+                plan.room.require(topology, found.get(i).row().getId(), plan.intent.getTarget());
+            }
             if (plan.isTaken()) {
                 Row.Builder row = found.get(i).row().toBuilder();
                 row.setKeepsLastWrite(admission.order().keepsTicketOf(admission.counted(row.getLastWrite())));

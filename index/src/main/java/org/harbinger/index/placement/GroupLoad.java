@@ -2,9 +2,9 @@ package org.harbinger.index.placement;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 
@@ -40,9 +40,16 @@ public record GroupLoad(
                 .toList();
     }
 
+    /** The same load at another rate of queries. */
+    GroupLoad at(double rate) {
+        double factor = queriesPerSecond > 0 ? rate / queriesPerSecond : 0;
+        return new GroupLoad(
+                leader, voters, lagging, soundOn, sensors, toCell, rate, factor * cores, factor * bytesPerSecond);
+    }
+
     /** Gathers the reports of each group's replicas. */
     public static Map<Long, GroupLoad> byGroup(Collection<Heartbeat> heartbeats) {
-        Map<Long, GroupLoad> loads = new TreeMap<>();
+        Map<Long, GroupLoad> loads = new HashMap<>();
         for (Heartbeat heartbeat : heartbeats) {
             for (ReplicaReport replica : heartbeat.getReplicasList()) {
                 GroupLoad load = loads.getOrDefault(replica.getGroup(), UNKNOWN);

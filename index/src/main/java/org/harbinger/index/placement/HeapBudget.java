@@ -22,6 +22,9 @@ public final class HeapBudget {
     private static final double GROWTH_SHARE = 0.42;
     private static final double WARN_SHARE = 0.45;
     private static final double FULL_SHARE = 0.6;
+    /** Lies between where a server stops taking replicas and where it gives some away, so that none goes back and forth. */
+    private static final double RELIEF_MARGIN = 0.05;
+
     /** Leaves room for the batch that was under way when the server filled. */
     private static final double OVERFULL_SHARE = 0.72;
 
@@ -60,10 +63,32 @@ public final class HeapBudget {
         };
     }
 
-    /** The server's {@link #share} once it holds more and its largest shard has grown. */
-    static double shareWith(Heartbeat server, long moreBytes, long largestShardGrowthBytes) {
-        double growthBytes = moreBytes + (double) SPARE_COPIES * largestShardGrowthBytes;
-        return server.getHeapShare() + growthBytes / server.getUsableHeapBytes();
+    /** The server's {@link #share} once it has this many replicas, they hold more, and its largest shard has grown. */
+    static double shareWith(Heartbeat server, int replicas, long moreBytes, long largestShardGrowthBytes) {
+        long growthBytes = emptyBytes(replicas)
+                - emptyBytes(server.getReplicasCount())
+                + moreBytes
+                + SPARE_COPIES * largestShardGrowthBytes;
+        return server.getHeapShare() + (double) growthBytes / server.getUsableHeapBytes();
+    }
+
+    /** The share up to which a server takes replicas that could as well be elsewhere, if all heaps together are this full. */
+    static double roomyShare(double clusterShare) {
+        return Math.clamp(clusterShare + RELIEF_MARGIN / 2, WARN_SHARE - RELIEF_MARGIN, FULL_SHARE - RELIEF_MARGIN);
+    }
+
+    /** Whether a server should give replicas away. */
+    static boolean isCramped(double share, double roomyShare) {
+        return share >= roomyShare + RELIEF_MARGIN;
+    }
+
+    static boolean isAboutToFill(double share) {
+        return isFull(share + RELIEF_MARGIN);
+    }
+
+    /** What the server can take and still {@linkplain #leavesRoomToSpare have room to spare}. */
+    static long spareBytes(Heartbeat server) {
+        return (long) (Math.max(0, GROWTH_SHARE - server.getHeapShare()) * server.getUsableHeapBytes());
     }
 
     private static long emptyBytes(int replicas) {
@@ -114,7 +139,7 @@ public final class HeapBudget {
         return share < GROWTH_SHARE;
     }
 
-    /** Whether the server takes no more replicas, and the cluster nothing that would grow it for good. */
+    /** Whether the server takes no more replicas, and its groups nothing that would grow it for good. */
     public static boolean isFull(Heartbeat server) {
         return isFull(server.getHeapShare());
     }
@@ -123,7 +148,7 @@ public final class HeapBudget {
         return share >= FULL_SHARE;
     }
 
-    /** Whether the cluster also refuses what would grow it until the next tidying. */
+    /** Whether its groups also refuse what would grow it until the next tidying. */
     public static boolean isOverfull(Heartbeat server) {
         return server.getHeapShare() >= OVERFULL_SHARE;
     }

@@ -3,8 +3,10 @@ package org.harbinger.index.placement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Topology;
@@ -45,17 +47,22 @@ final class Heartbeats {
                 || topology.servers().stream().allMatch(server -> server.down() || heard.containsKey(server.name()));
     }
 
-    Map<Long, GroupLoad> loads() {
-        return GroupLoad.byGroup(heard.values().stream()
+    /** The last heartbeat of each server that is alive. Any thread may read the result. */
+    List<Heartbeat> fresh() {
+        long nowNanos = clock.monotonicNanos();
+        return heard.values().stream()
+                .filter(last -> nowNanos - last.atNanos() < FRESH_NANOS)
                 .map(Heard::heartbeat)
-                .filter(heartbeat -> isAlive(heartbeat.getServer()))
-                .toList());
+                .toList();
     }
 
-    PlacementDraft layout(Topology topology) {
-        Headroom headroom =
-                new Headroom(heard.values().stream().map(Heard::heartbeat).toList());
-        return new PlacementDraft(topology, loads(), this::canTakeReplicas, this::hasFullDisk, headroom);
+    /** A draft that gives replicas only to those servers with a {@code fresh} heartbeat whose disk and heap have room. */
+    static PlacementDraft layout(Topology topology, Map<Long, GroupLoad> loads, List<Heartbeat> fresh) {
+        Set<String> takers = fresh.stream()
+                .filter(server -> !server.getDiskFull() && !HeapBudget.isFull(server))
+                .map(Heartbeat::getServer)
+                .collect(Collectors.toSet());
+        return new PlacementDraft(topology, loads, takers::contains, fresh);
     }
 
     /** The entry that lists the servers whose heap is full, if that has changed. */
@@ -104,19 +111,6 @@ final class Heartbeats {
         return last != null
                 && !last.heartbeat().getWarmingUp()
                 && !last.heartbeat().getDiskFull();
-    }
-
-    private boolean canTakeReplicas(String server) {
-        Heard last = heard.get(server);
-        return last != null
-                && isAlive(server)
-                && !last.heartbeat().getDiskFull()
-                && !HeapBudget.isFull(last.heartbeat());
-    }
-
-    private boolean hasFullDisk(String server) {
-        Heard last = heard.get(server);
-        return last != null && isAlive(server) && last.heartbeat().getDiskFull();
     }
 
     boolean isAlive(String server) {

@@ -32,9 +32,13 @@ public final class Reporter {
     private static final long HEAP_WATCH_NANOS = 100_000_000;
     private static final long WARM_UP_NANOS = 30_000_000_000L;
     /** Long enough that a herd does not set replicas moving. */
-    private static final double LOAD_MEMORY_SECONDS = 120;
+    static final double LOAD_MEMORY_SECONDS = 120;
 
-    private static final double LEAST_WATCHED_SECONDS = 30;
+    private static final double RECENT_SECONDS = 4;
+
+    /** An average takes at least this part of its memory to have been watched, so that its first moments count for little. */
+    private static final double LEAST_WATCHED = 0.25;
+
     private final Clock clock;
     private final Loop loop;
     private final Rpc rpc;
@@ -44,33 +48,41 @@ public final class Reporter {
     private final MapWatch watch;
     private final long startedNanos;
     private final long heapBytes;
+    private final int cores;
     /** By group; owned by the loop. */
     private Map<Long, Rates> rates = new HashMap<>();
 
     /** An exponential average of how fast a count grows: its recent growth, over the recent time that was watched. */
-    private record Rate(long count, long atNanos, double growth, double seconds) {
+    private record Rate(double memorySeconds, long count, long atNanos, double growth, double seconds) {
         Rate at(long newCount, long nowNanos) {
             double passed = (nowNanos - atNanos) / 1e9;
-            double kept = StrictMath.exp(-passed / LOAD_MEMORY_SECONDS);
-            return new Rate(newCount, nowNanos, kept * growth + Math.max(0, newCount - count), kept * seconds + passed);
+            double kept = StrictMath.exp(-passed / memorySeconds);
+            return new Rate(
+                    memorySeconds,
+                    newCount,
+                    nowNanos,
+                    kept * growth + Math.max(0, newCount - count),
+                    kept * seconds + passed);
         }
 
         double perSecond() {
-            return growth / Math.max(seconds, LEAST_WATCHED_SECONDS);
+            return growth / Math.max(seconds, LEAST_WATCHED * memorySeconds);
         }
     }
 
     /** How fast a replica serves. */
-    private record Rates(Rate queries, Rate cpuNanos, Rate bytes) {
+    private record Rates(Rate recentQueries, Rate queries, Rate cpuNanos, Rate bytes) {
         static Rates from(ShardMachine shard, long nowNanos) {
             return new Rates(
-                    new Rate(shard.queriesServed(), nowNanos, 0, 0),
-                    new Rate(shard.cpuNanosServed(), nowNanos, 0, 0),
-                    new Rate(shard.bytesServed(), nowNanos, 0, 0));
+                    new Rate(RECENT_SECONDS, shard.queriesServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.queriesServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.cpuNanosServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.bytesServed(), nowNanos, 0, 0));
         }
 
         Rates at(ShardMachine shard, long nowNanos) {
             return new Rates(
+                    recentQueries.at(shard.queriesServed(), nowNanos),
                     queries.at(shard.queriesServed(), nowNanos),
                     cpuNanos.at(shard.cpuNanosServed(), nowNanos),
                     bytes.at(shard.bytesServed(), nowNanos));
@@ -80,6 +92,7 @@ public final class Reporter {
     public Reporter(Host host, Rpc rpc, Replicas replicas, MapCache map, MapWatch watch) {
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
+        this.cores = host.queryLoops().size();
         this.loop = map.loop();
         this.rpc = rpc;
         this.line = new HeartbeatLine(rpc);
@@ -107,7 +120,7 @@ public final class Reporter {
         if (leader != null) {
             line.send(leader, heartbeat);
         }
-        if (Balancer.wantsSplit(heartbeat, map.topology().settings())) {
+        if (SplitPolicy.wantsSplit(heartbeat, map.topology().settings())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);
         } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
             watchHeap(heartbeat, PERIOD_NANOS);
@@ -140,7 +153,10 @@ public final class Reporter {
                 .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
-        heartbeat.setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS);
+        heartbeat
+                .setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS)
+                .setUptimeS((int) ((nowNanos - startedNanos) / 1_000_000_000))
+                .setCores(cores);
         for (Group group : replicas.groups()) {
             ReplicaReport.Builder report = describe(group);
             if (group.machine() instanceof ShardMachine shard) {
@@ -151,6 +167,7 @@ public final class Reporter {
                 report.setSensors(info.getSensors())
                         .setToCell(info.getToCell())
                         .setQueriesPerS((float) rate.queries().perSecond())
+                        .setRecentQueriesPerS((float) rate.recentQueries().perSecond())
                         .setCores((float) (rate.cpuNanos().perSecond() / 1e9))
                         .setBytesPerS((float) rate.bytes().perSecond());
                 if (group.isLeading()) {

@@ -21,6 +21,7 @@ public final class VoterPolicy {
     private final Zones zones;
     private final Settings settings;
     private final int servers;
+    private final List<String> mostApart;
     private final int affordable;
 
     /** For the servers that are neither down nor draining. */
@@ -37,7 +38,8 @@ public final class VoterPolicy {
         this.zones = zonesOf(topology);
         this.settings = topology.settings();
         this.servers = candidates.size();
-        this.affordable = safePrefix(mostApartFirst(candidates));
+        this.mostApart = mostApartFirst(candidates);
+        this.affordable = safePrefix(mostApart);
     }
 
     static Zones zonesOf(Topology topology) {
@@ -70,6 +72,20 @@ public final class VoterPolicy {
             count--;
         }
         return count;
+    }
+
+    boolean hasBlockingZone(List<String> voters) {
+        return zones.blocking(voters) > 0;
+    }
+
+    /** Whether no more zones can stop {@code voters} than can stop {@code others}. */
+    boolean bearsZoneLossesAsWell(List<String> voters, List<String> others) {
+        return zones.blocking(voters) <= zones.blocking(others);
+    }
+
+    /** Up to {@code count} of the servers, which share zones as little as any can. */
+    List<String> mostApart(int count) {
+        return mostApart.subList(0, Math.min(count, mostApart.size()));
     }
 
     private int limitOf(GroupEntry group) {

@@ -32,7 +32,9 @@ final class ModelCity {
     private final int zones;
     private final List<double[]> places = new ArrayList<>();
     private final TreeMap<Long, Double> queriesByCell = new TreeMap<>();
+    private final Balancer balancer = new Balancer();
     private Topology topology = Topology.EMPTY;
+    private long nowNanos;
 
     /** Replicas copied so far by moves, and rounds that changed something. */
     int copies;
@@ -95,6 +97,7 @@ final class ModelCity {
     }
 
     void settle() {
+        nowNanos += DesiredPlacement.REST_NANOS;
         for (int first = rounds; round(true); ) {
             if (++rounds - first > 1_000) {
                 throw new AssertionError("the rounds reach no fixed point");
@@ -105,7 +108,8 @@ final class ModelCity {
     /** The greatest burden over the average. */
     double peak() {
         PlacementDraft layout = layout();
-        var burdens = layout.available().stream().mapToDouble(layout::burden).summaryStatistics();
+        var burdens =
+                layout.available().stream().mapToDouble(layout.burdens()::of).summaryStatistics();
         return burdens.getMax() / burdens.getAverage();
     }
 
@@ -153,11 +157,7 @@ final class ModelCity {
 
     private boolean round(boolean evenOut) {
         PlacementDraft layout = layout();
-        Balancer balancer = new Balancer(layout);
-        balancer.repair(Set.of());
-        if (evenOut) {
-            balancer.evenOut();
-        }
+        balancer.plan(layout, Set.of(), evenOut, nowNanos);
         finish(layout.changes());
         return !layout.changes().isEmpty();
     }

@@ -1,0 +1,168 @@
+package org.harbinger.index.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.map.wire.GroupEntry;
+
+/**
+ * Where groups should end up, once they have all their copies, are spread over zones and burden the servers evenly. That is worked out
+ * in a draft with no limit on transfers, in which a replica may change places many times for free. The map then gets only the
+ * difference, a few copies at a time, so each replica is copied once, straight to its last place.
+ *
+ * <p>Each round goes on from the result of the last. None of it is stored, since a new leader of the map can work it out again.
+ * For one thread at a time.
+ */
+final class DesiredPlacement {
+    /** A group that has moved is not moved for its load again this soon, unless servers come or go. */
+    static final long REST_NANOS = 300_000_000_000L;
+
+    private static final int MOST_GROWN_IN_A_ROUND = 1_000;
+
+    /** The servers that a group should end up on. It holds only while the map still wants the group on {@code from}. */
+    private record Goal(Set<String> from, List<String> to) {}
+
+    private final Map<Long, Goal> goals = new LinkedHashMap<>();
+    private final Map<Long, Long> movedNanos = new HashMap<>();
+    private Set<String> servers = Set.of();
+    private Settings settings = Settings.DEFAULT;
+
+    /** Improves the goals. Only with {@code evenOut} does it do more than add missing copies. */
+    void refine(PlacementDraft actual, boolean evenOut, long nowNanos) {
+        forgetWhatIsOutOfDate(actual, nowNanos);
+        Predicate<GroupEntry> movable = group -> actual.isMovable(actual.group(group.getId()));
+        if (!evenOut
+                && actual.groups().stream()
+                        .filter(new Resizing(actual)::mayGrow)
+                        .filter(movable)
+                        .allMatch(this::isToMove)) {
+            return;
+        }
+        PlacementDraft desired = actual.withoutTransferLimit();
+        goals.forEach((id, goal) -> desired.want(desired.group(id), goal.to));
+        if (grow(desired, movable) && evenOut) {
+            desired.groups().forEach(group -> spreadOverZones(desired, group, movable));
+            // The map stays put, since every server would have to connect to its new leader.
+            new Moves(
+                            desired,
+                            movable.and(group ->
+                                    group.getId() != Topology.MAP_GROUP && !movedNanos.containsKey(group.getId())))
+                    .evenOut();
+        }
+        for (Entry change : desired.changes()) {
+            setGoal(actual.group(change.getGroup().getId()), change.getGroup().getWantedList());
+        }
+    }
+
+    /** Begins as many of the moves as may be under way at once. Missing copies go first, and the rest only with {@code evenOut}. */
+    void pursue(PlacementDraft actual, boolean evenOut, long nowNanos) {
+        for (boolean growing : evenOut ? List.of(true, false) : List.of(true)) {
+            new LinkedHashMap<>(goals).forEach((id, goal) -> {
+                if ((goal.to.size() > goal.from.size()) == growing && actual.isMovable(actual.group(id))) {
+                    step(actual, actual.group(id), goal.to, nowNanos);
+                }
+            });
+        }
+    }
+
+    boolean isToMove(GroupEntry group) {
+        return goals.containsKey(group.getId());
+    }
+
+    private void forgetWhatIsOutOfDate(PlacementDraft actual, long nowNanos) {
+        if (!servers.equals(actual.available())
+                || !settings.equals(actual.topology().settings())) {
+            servers = actual.available();
+            settings = actual.topology().settings();
+            goals.clear();
+            movedNanos.clear();
+        }
+        movedNanos.values().removeIf(atNanos -> nowNanos - atNanos >= REST_NANOS);
+        goals.entrySet()
+                .removeIf(goal -> !goal.getValue()
+                        .from
+                        .equals(Set.copyOf(actual.group(goal.getKey()).getWantedList())));
+    }
+
+    private void setGoal(GroupEntry group, List<String> to) {
+        Set<String> from = Set.copyOf(group.getWantedList());
+        if (from.containsAll(to)) {
+            goals.remove(group.getId());
+        } else {
+            goals.put(group.getId(), new Goal(from, to));
+        }
+    }
+
+    /** A group first grows to its size, with newcomers from the zones that it lacks, and only then gives up any server. */
+    private void step(PlacementDraft actual, GroupEntry group, List<String> to, long nowNanos) {
+        boolean growing = to.size() > group.getWantedCount();
+        List<String> next = new ArrayList<>(growing ? group.getWantedList() : to);
+        while (next.size() < to.size()) {
+            next.add(to.stream()
+                    .filter(server -> !next.contains(server))
+                    .min(Comparator.<String>comparingLong(server -> actual.zoneMates(server, next))
+                            .thenComparing(server -> !actual.hasRoom(server)))
+                    .orElseThrow());
+        }
+        List<String> newcomers = new ArrayList<>(next);
+        newcomers.removeAll(group.getWantedList());
+        boolean mendsZones = actual.zoneSharing(next) < actual.zoneSharing(group.getWantedList());
+        if (!newcomers.stream().allMatch(server -> stillFits(actual.headroom(), group, server, mendsZones))) {
+            goals.remove(group.getId());
+        } else if (actual.canCopy(group, newcomers)) {
+            actual.want(group, next);
+            setGoal(actual.group(group.getId()), to);
+            if (!growing) {
+                movedNanos.put(group.getId(), nowNanos);
+            }
+        }
+    }
+
+    /** A heap may have filled since the goal was set. */
+    private static boolean stillFits(Headroom headroom, GroupEntry group, String server, boolean mendsZones) {
+        return mendsZones
+                ? !headroom.isBookedUp(server)
+                : headroom.staysRoomy(group, server) || headroom.fitsWithRoomToSpare(group, server);
+    }
+
+    /** Goes by range, so that neighbours get the same newcomers. Gives false if some are left for the next round. */
+    private static boolean grow(PlacementDraft desired, Predicate<GroupEntry> movable) {
+        Resizing resizing = new Resizing(desired);
+        Iterator<GroupEntry> lacking = desired.groups().stream()
+                .filter(group -> resizing.mayGrow(group) && movable.test(group))
+                .sorted(Comparator.<GroupEntry, String>comparing(
+                                group -> group.getShard().getKind())
+                        .thenComparingLong(group -> group.getShard().getFromCell()))
+                .iterator();
+        for (int grown = 0; grown < MOST_GROWN_IN_A_ROUND && lacking.hasNext(); ) {
+            grown += resizing.grow(lacking.next()) ? 1 : 0;
+        }
+        return !lacking.hasNext();
+    }
+
+    private static void spreadOverZones(PlacementDraft desired, GroupEntry group, Predicate<GroupEntry> movable) {
+        List<String> now = group.getWantedList();
+        if (desired.zoneSharing(now) <= desired.leastZoneSharing(now.size()) || !movable.test(group)) {
+            return;
+        }
+        List<String> servers = new ArrayList<>(now);
+        servers.remove(Collections.max(
+                now,
+                Comparator.<String>comparingLong(server -> desired.zoneMates(server, now))
+                        .thenComparingDouble(desired.burdens()::of)));
+        new ServerChoice(desired).bestAddition(group, servers).ifPresent(servers::add);
+        if (servers.size() == now.size() && desired.zoneSharing(servers) < desired.zoneSharing(now)) {
+            desired.want(group, servers);
+        }
+    }
+}
