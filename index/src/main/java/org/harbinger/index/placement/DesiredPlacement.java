@@ -119,7 +119,7 @@ final class DesiredPlacement {
         boolean mendsZones = actual.zoneSharing(next) < actual.zoneSharing(group.getWantedList());
         if (!newcomers.stream().allMatch(server -> stillFits(actual.headroom(), group, server, mendsZones))) {
             goals.remove(group.getId());
-        } else if (actual.canCopy(group, newcomers)) {
+        } else if (actual.canCopy(group, newcomers) && newcomers.stream().noneMatch(actual::isInSlowStart)) {
             actual.want(group, next);
             setGoal(actual.group(group.getId()), to);
             if (!growing) {

@@ -40,11 +40,11 @@ public record GroupLoad(
                 .toList();
     }
 
-    /** The same load at another rate of queries. */
-    GroupLoad at(double rate) {
+    /** The same load at another rate of queries, each of which takes {@code querySeconds}. */
+    GroupLoad at(double rate, double querySeconds) {
         double factor = queriesPerSecond > 0 ? rate / queriesPerSecond : 0;
         return new GroupLoad(
-                leader, voters, lagging, soundOn, sensors, toCell, rate, factor * cores, factor * bytesPerSecond);
+                leader, voters, lagging, soundOn, sensors, toCell, rate, rate * querySeconds, factor * bytesPerSecond);
     }
 
     /** Gathers the reports of each group's replicas. */

@@ -1,5 +1,9 @@
 package org.harbinger.index.placement;
 
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
+import it.unimi.dsi.fastutil.doubles.DoubleList;
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Each group's rate of queries, averaged over about two minutes by the map's leader. The sum of the replicas' own averages is wrong
  * for that long after a move, since a new replica starts from nothing, and the balancer would answer that with further moves. So
- * it is only where a new leader starts from. For one thread at a time.
+ * it is only where a new leader starts from.
+ *
+ * <p>A query's time is the median over the group's warm holders, so that a slow or new server does not make its groups look costly.
+ * For one thread at a time.
  */
 final class QueryRates {
     private Map<Long, Average> averages = Map.of();
@@ -21,10 +28,15 @@ final class QueryRates {
 
     /** Takes in the latest heartbeats, and gives {@code loads} at the averaged rates. */
     Map<Long, GroupLoad> smooth(Map<Long, GroupLoad> loads, Collection<Heartbeat> heartbeats, long nowNanos) {
-        Map<Long, Double> recent = new HashMap<>();
+        Long2DoubleMap recent = new Long2DoubleOpenHashMap(loads.size());
+        Map<Long, DoubleList> timings = HashMap.newHashMap(loads.size());
         for (Heartbeat heartbeat : heartbeats) {
             for (ReplicaReport replica : heartbeat.getReplicasList()) {
-                recent.merge(replica.getGroup(), (double) replica.getRecentQueriesPerS(), Double::sum);
+                recent.mergeDouble(replica.getGroup(), replica.getRecentQueriesPerS(), Double::sum);
+                if (ServerSpeeds.isWarm(heartbeat) && replica.getQueriesPerS() > 0) {
+                    timings.computeIfAbsent(replica.getGroup(), _ -> new DoubleArrayList())
+                            .add(replica.getCores() / replica.getQueriesPerS());
+                }
             }
         }
         double seconds = (nowNanos - lastNanos) / 1e9;
@@ -33,13 +45,21 @@ final class QueryRates {
         loads.forEach((group, load) -> {
             Average average = averages.isEmpty()
                     ? new Average(load.queriesPerSecond(), Reporter.LOAD_MEMORY_SECONDS, load.toCell())
-                    : update(averages.get(group), recent.getOrDefault(group, 0.0), seconds, load.toCell());
+                    : update(averages.get(group), recent.get(group.longValue()), seconds, load.toCell());
             next.put(group, average);
-            smoothed.put(group, load.at(average.perSecond));
+            smoothed.put(group, load.at(average.perSecond, median(timings.get(group))));
         });
         averages = next;
         lastNanos = nowNanos;
         return smoothed;
+    }
+
+    private static double median(@Nullable DoubleList values) {
+        if (values == null) {
+            return 0;
+        }
+        values.sort(Double::compare);
+        return values.getDouble((values.size() - 1) / 2);
     }
 
     private static Average update(@Nullable Average old, double recent, double seconds, long toCell) {

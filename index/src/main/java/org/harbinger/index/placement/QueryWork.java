@@ -16,19 +16,26 @@ final class QueryWork {
             List.of(GroupLoad::queriesPerSecond, GroupLoad::cores, GroupLoad::bytesPerSecond);
 
     private final double[] averages;
+    private final double queriesPerSecond;
 
     QueryWork(Collection<GroupLoad> loads) {
         this.averages = MEASURES.stream()
                 .mapToDouble(
                         measure -> loads.stream().mapToDouble(measure).average().orElse(0))
                 .toArray();
+        this.queriesPerSecond = averages[0] * loads.size();
+    }
+
+    /** Of all groups together. */
+    double queriesPerSecond() {
+        return queriesPerSecond;
     }
 
     double of(GroupLoad load) {
         double shares = 0;
         int measured = 0;
         for (int i = 0; i < averages.length; i++) {
-            if (averages[i] > 0) {
+            if (MEASURES.get(i).applyAsDouble(load) > 0) { // A group on new servers has not been timed yet.
                 shares += MEASURES.get(i).applyAsDouble(load) / averages[i];
                 measured++;
             }

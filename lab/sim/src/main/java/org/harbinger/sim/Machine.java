@@ -111,6 +111,13 @@ public final class Machine {
         }
     }
 
+    /** Holds up the process's background work, as tasks that take this long would. */
+    public void stallBackground(Duration length) {
+        if (process != null) {
+            process.backgroundLoop().stalledUntilNanos = simulation.nowNanos() + length.toNanos();
+        }
+    }
+
     /** Sets the heap that the process is told that it has. */
     public void setHeapBytes(long bytes) {
         heapBytes = bytes;

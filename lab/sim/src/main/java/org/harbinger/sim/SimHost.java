@@ -204,6 +204,10 @@ final class SimHost implements Host, Clock, Network {
         backgroundLoop.add(timeNanos, PendingTask.Cause.TASK, task);
     }
 
+    SimLoop backgroundLoop() {
+        return backgroundLoop;
+    }
+
     /** The loop for a new connection: each in turn. */
     SimLoop nextLoop() {
         return loops.get(connections++ % loops.size());
