@@ -10,7 +10,7 @@ still fill a server, but by one replica at most.
 
 **Test.** The two cases of a small server in `HeapGuardTest` fail with only the fix taken out. On the real servers, with 248,000 sensors, the newcomer stopped at 93%.
 
-**Left.** Replicas are still evened out by sensors and not by heap, and none is moved off a server for being full. So new sensors fill the smallest heap first.
+**Left.** Replicas are still evened out by sensors and not by heap, and none is moved off a server for being full. So new sensors fill the smallest heap first. That was [mended later](desired-placement.md#heaps).
 
 **Attempts to break it.** An independent check added one to three small servers of random sizes at once, and restarted or paused servers during the moves, on 12 seeds. None ended full.
 

@@ -125,6 +125,6 @@ slowness, moving shards off it and back, so it is a third of the measure. Rows s
 
 ## Not done
 
-Shards never merge, and the number of directory partitions is fixed at creation. Balance takes all servers to be the same size. Hot
+Shards never merge, and the number of directory partitions is fixed at creation. Balance took all servers to be the same size, until [it was redesigned](desired-placement.md). Hot
 places get no read-only replicas. Changes to the map travel and are saved as differences, but each still copies the map's index in memory.
 A split that only the lost majority of the map knew of is not rediscovered from the shards.

@@ -124,12 +124,8 @@ class IdleWitnessesTest {
         old.forEach((server, image) -> cluster.machine(server).disk().restore(image));
         restart(cluster, FIRST, 0);
 
-        if (seconds < 35) {
-            assertThat(holders).hasSameElementsAs(FIRST);
-        } else {
-            assertThat(holders).hasSameElementsAs(later);
-            assertWaitsFor(cluster, "s3, s4, s5");
-        }
+        assertThat(holders).hasSameElementsAs(later);
+        assertWaitsFor(cluster, "s3, s4, s5");
     }
 
     @Test

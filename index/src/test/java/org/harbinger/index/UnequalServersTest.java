@@ -1,14 +1,14 @@
 package org.harbinger.index;
 
-import org.junit.jupiter.api.Test;
-import org.harbinger.index.map.wire.GroupEntry;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Random;
-import org.harbinger.api.Sensor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.junit.jupiter.api.Test;
 
 /** One server with a small heap does not limit what the cluster holds. */
 class UnequalServersTest {
@@ -33,7 +33,8 @@ class UnequalServersTest {
         assertThat(cluster.node().topology().groups())
                 .extracting(GroupEntry::getMembersCount)
                 .containsOnly(4, 5);
-        assertThat(cluster.status().problems()).anyMatch(problem -> problem.what().contains("fewer than 5 copies"));
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.what().contains("fewer than 5 copies"));
 
         restartSmallServer(cluster, 4L << 30);
         assertThat(cluster.node().topology().groups()).allMatch(group -> group.getMembersCount() == 5);

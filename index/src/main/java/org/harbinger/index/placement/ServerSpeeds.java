@@ -2,9 +2,7 @@ package org.harbinger.index.placement;
 
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 
@@ -32,7 +30,8 @@ final class ServerSpeeds {
 
     ServerSpeeds(Collection<Heartbeat> heartbeats, Map<Long, GroupLoad> loads) {
         for (Heartbeat server : heartbeats) {
-            double measured = Math.clamp(isWarm(server) ? slowness(server, loads) : 1, 1 / MOST_SLOWNESS, MOST_SLOWNESS);
+            double measured =
+                    Math.clamp(isWarm(server) ? slowness(server, loads) : 1, 1 / MOST_SLOWNESS, MOST_SLOWNESS);
             double beyondNoise = measured / Math.clamp(measured, 1 / NOISE, NOISE);
             speeds.put(server.getServer(), Math.max(1, server.getCores()) / beyondNoise);
             warmths.put(server.getServer(), Math.min(1, server.getUptimeS() / SLOW_START_SECONDS));

@@ -1,20 +1,23 @@
 package org.harbinger.index.directory;
 
-import org.junit.jupiter.api.Test;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Delta;
-import org.harbinger.index.directory.wire.Home;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.Entries;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Settings;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.map.wire.ShardEntry;
+import org.junit.jupiter.api.Test;
+
 class HeapRoomTest {
-    private static final Home ON_A = Home.newBuilder().setKind("dock").setCell(5).build();
-    private static final Home ON_B = Home.newBuilder().setKind("dock").setCell(15).build();
+    private static final Home ON_A =
+            Home.newBuilder().setKind("dock").setCell(5).build();
+    private static final Home ON_B =
+            Home.newBuilder().setKind("dock").setCell(15).build();
 
     @Test
     void shouldRefuseOnlyTheSensorsOfShardsThatAFullServerHolds() {
@@ -37,7 +40,8 @@ class HeapRoomTest {
                 .addEntries(Entries.of(Entries.withSettings(
                         ClusterEntry.newBuilder().addFullServers(server).build(), Settings.DEFAULT)))
                 .addEntries(Entries.of(group(2, "a").setShard(shard.setToCell(10))))
-                .addEntries(Entries.of(group(3, "b").setShard(shard.setFromCell(10).setToCell(20))))
+                .addEntries(
+                        Entries.of(group(3, "b").setShard(shard.setFromCell(10).setToCell(20))))
                 .addEntries(Entries.of(group(4, "c").setDirectoryPartition(0)))
                 .build());
     }

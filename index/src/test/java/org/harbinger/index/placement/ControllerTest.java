@@ -1,11 +1,11 @@
 package org.harbinger.index.placement;
 
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
-import org.harbinger.index.map.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.map.Topology;
+import org.junit.jupiter.api.Test;
 
 class ControllerTest {
     @Test
@@ -23,6 +23,7 @@ class ControllerTest {
 
         cluster.runSeconds(30);
         assertThat(cluster.node(leader).topology().groups())
-                .allSatisfy(group -> assertThat(group.getMembersList()).hasSize(5).doesNotContain(victim));
+                .allSatisfy(
+                        group -> assertThat(group.getMembersList()).hasSize(5).doesNotContain(victim));
     }
 }

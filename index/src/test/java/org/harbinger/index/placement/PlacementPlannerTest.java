@@ -1,24 +1,25 @@
 package org.harbinger.index.placement;
 
-import java.util.Set;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.wire.ClusterEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.harbinger.index.map.Entries;
+import org.harbinger.index.map.Server;
 import org.harbinger.index.map.Settings;
-import org.junit.jupiter.api.Test;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Delta;
 import org.harbinger.index.map.wire.Entry;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.harbinger.index.map.Topology;
-import java.util.ArrayList;
 import org.harbinger.index.map.wire.GroupEntry;
-import java.util.stream.IntStream;
+import org.harbinger.index.map.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
-import org.harbinger.index.map.Entries;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** Plans from made-up heartbeats of six servers that hold three copies of 120 like shards. A round is a second, and each move takes one. */
 class PlacementPlannerTest {
@@ -44,7 +45,10 @@ class PlacementPlannerTest {
             write(List.of(Entries.of(GroupEntry.newBuilder()
                     .setId(n + 2L)
                     .setCreated(true)
-                    .setShard(ShardEntry.newBuilder().setKind("dock").setFromCell(n).setToCell(n + 1L))
+                    .setShard(ShardEntry.newBuilder()
+                            .setKind("dock")
+                            .setFromCell(n)
+                            .setToCell(n + 1L))
                     .addAllMembers(servers)
                     .addAllWanted(servers))));
         }
@@ -102,21 +106,23 @@ class PlacementPlannerTest {
         for (int swing = 0; swing < 10; swing++) {
             String busy = swing % 2 == 0 ? "s0" : "s3";
             topology.groups()
-                    .forEach(group -> queries.put(group.getId(), group.getWantedList().contains(busy) ? 500.0 : 0));
+                    .forEach(group ->
+                            queries.put(group.getId(), group.getWantedList().contains(busy) ? 500.0 : 0));
             run(60);
         }
 
         assertThat(moves.values()).anyMatch(seconds -> seconds.size() > 1);
         assertThat(moves.values())
-                .allMatch(seconds -> IntStream.range(1, seconds.size())
-                        .allMatch(i -> seconds.get(i) - seconds.get(i - 1) >= 300));
+                .allMatch(seconds ->
+                        IntStream.range(1, seconds.size()).allMatch(i -> seconds.get(i) - seconds.get(i - 1) >= 300));
     }
 
     private void run(int seconds) {
         for (int end = second + seconds; second < end; second++) {
             List<Heartbeat> heartbeats =
                     topology.serverNames().stream().map(this::heartbeat).toList();
-            var inputs = new PlacementPlanner.Inputs(topology, heartbeats, true, Set.of(), true, second * 1_000_000_000L);
+            var inputs =
+                    new PlacementPlanner.Inputs(topology, heartbeats, true, Set.of(), true, second * 1_000_000_000L);
             write(planner.plan(inputs).changes().stream()
                     .map(change -> finish(change.getGroup()))
                     .toList());

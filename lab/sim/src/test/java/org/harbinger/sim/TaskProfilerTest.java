@@ -1,13 +1,14 @@
 package org.harbinger.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskProfilerTest {
     @ParameterizedTest
@@ -18,11 +19,13 @@ class TaskProfilerTest {
         Host host = simulation.addMachine("busy", Role.SERVER, 1).boot();
         Executor executor = onLoop ? host.loops().getFirst() : host.background();
         try (TaskProfiler profiler = new TaskProfiler(simulation)) {
-            simulation.after(Duration.ofSeconds(7), () -> executor.execute(() -> {
-                while (profiler.longest().isEmpty()) {
-                    Thread.onSpinWait();
-                }
-            }));
+            simulation.after(
+                    Duration.ofSeconds(7),
+                    () -> executor.execute(() -> {
+                        while (profiler.longest().isEmpty()) {
+                            Thread.onSpinWait();
+                        }
+                    }));
             simulation.runFor(Duration.ofSeconds(8));
 
             assertThat(profiler.longest()).singleElement().satisfies(task -> {
