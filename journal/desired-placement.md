@@ -51,9 +51,9 @@ Whole simulated servers, from 3 to 12, with 38 groups and 800 queries a second o
 
 | | Before | The draft, the leader's own averages and the rest | With the slow start too |
 |---|--:|--:|--:|
-| Five copies, all join at once | 1.32, still moving at 237 s | 1.00, done at 32 s | SLOW1 |
-| Three copies, all join at once | 1.63, done at 47 s | 0.98, done at 23 s | SLOW2 |
-| Five copies, one joins every 5 s | 1.99, done at 102 s | 1.54, done at 53 s | SLOW3 |
+| Five copies, all join at once | 1.32, still moving at 237 s | 1.00, done at 32 s | 1.00, done at 63 s |
+| Three copies, all join at once | 1.63, done at 47 s | 0.98, done at 23 s | 0.98, done at 57 s |
+| Five copies, one joins every 5 s | 1.99, done at 102 s | 1.54, done at 53 s | 1.12, done at 93 s |
 
 - **The leader's own averages** (`QueryRates`) add up what the replicas served in the last few seconds, and average that for each group. A move no longer changes it.
 - **The rest** of five minutes does nothing for growth, since the draft moves a group once anyway. It bounds what a load that swings can cost.
@@ -63,7 +63,11 @@ Whole simulated servers, from 3 to 12, with 38 groups and 800 queries a second o
 
 CPU time on one core, for 1,000 servers in three zones and five copies. The figures are the median and the longest of twelve rounds (six after a death), in milliseconds, on a busy machine.
 
-ROUNDS
+| Groups | Uneven load, before | After | 100 servers join, before | After | A death, before | After |
+|--:|--:|--:|--:|--:|--:|--:|
+| 826 | 340; 516 | 41; 243 | 186; 549 | 33; 169 | 95; 125 | 31; 54 |
+| 4,200 | 372; 1,577 | 112; 340 | 2,368; 2,524 | 92; 492 | 1,699; 2,554 | 109; 121 |
+| 12,000 | 788; 3,428 | 250; 595 | 7,134; 7,298 | 286; 1,127 | 8,732; 9,125 | 261; 577 |
 
 The floor is one pass over the heartbeats: 60,000 reports at two or three misses of the cache each, or about 30 ms at 12,000 groups. We stopped well above it, since the round now runs in the background, and 12,000 groups are 300 million sensors.
 Most of what is left is filling two drafts. Our first version spent a third of its time counting the running servers once for each shard.
