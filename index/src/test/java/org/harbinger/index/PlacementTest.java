@@ -155,7 +155,8 @@ class PlacementTest {
         cluster.settle();
         IntStream.range(3, 9).forEach(n -> cluster.start("s" + n));
 
-        for (int query = 0; query < 600; query++) {
+        // Under load the new servers get their replicas over a minute.
+        for (int query = 0; query < 3_600; query++) {
             Answer answer = cluster.search("s" + query % 3, TestCluster.nearby());
             assertThat(answer.complete()).as("query %d", query).isTrue();
             cluster.sim.runFor(Duration.ofMillis(17));
