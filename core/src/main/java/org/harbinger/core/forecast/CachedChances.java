@@ -63,6 +63,10 @@ final class CachedChances {
         ahead.forget(slot);
     }
 
+    long heapBytes() {
+        return present.heapBytes() + ahead.heapBytes();
+    }
+
     void clear() {
         present.clear();
         ahead.clear();

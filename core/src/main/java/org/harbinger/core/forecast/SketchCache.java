@@ -1,6 +1,5 @@
 package org.harbinger.core.forecast;
 
-import org.harbinger.api.Family;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.search.ForecastTime;
 
@@ -32,9 +31,8 @@ final class SketchCache {
         table = new FewEdgesTable(0, horizon.times());
     }
 
-    static int mostRowBytes(Family family, int times) {
-        SketchTable widest = family == Family.TWO_STATE ? new FewEdgesTable(0, times, 1) : new AnyEdgeTable(0, times);
-        return widest.rowWords * Long.BYTES;
+    long heapBytes() {
+        return (long) table.words.length * Long.BYTES;
     }
 
     /** As {@link Forecaster#probabilities}, for a range with an edge inside the kind's. */

@@ -112,6 +112,22 @@ class AnyThresholdTest {
     }
 
     @Test
+    void theCacheIsWideOnlyWhileManyEdgesAreAsked() {
+        Town town = settled(Kind.BIKE_DOCK);
+        town.probabilities(town.usualRange());
+        long narrow = town.forecaster.cacheBytes();
+
+        IntStream.rangeClosed(1, 20).forEach(edge -> town.probabilities(Range.atLeast(edge)));
+        assertThat(town.forecaster.cacheBytes()).isEqualTo(7 * narrow);
+
+        for (int quarter = 0; quarter < 9; quarter++) {
+            town.run(HOUR / 4, 1);
+            town.probabilities(town.usualRange());
+        }
+        assertThat(town.forecaster.cacheBytes()).isEqualTo(narrow);
+    }
+
+    @Test
     void everyPositionIsThatOfItsOwnEdge() {
         for (int position = 1; position < Axis.NOWHERE; position++) {
             double distance = Math.max(Double.MIN_VALUE, Axis.units(position));
