@@ -7,13 +7,23 @@
     <version>0.2.0</version>
   </parent>
   <artifactId>harbinger-gateway</artifactId>
-  <description>A reference gateway that reads real devices over CoAP and HTTP</description>
+  <description>A reference gateway that reads real devices over CoAP and HTTP, and follows MQTT brokers and GBFS feeds</description>
 
   <dependencies>
     <dependency>
       <groupId>org.harbinger</groupId>
       <artifactId>harbinger-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.hivemq</groupId>
+      <artifactId>hivemq-mqtt-client</artifactId>
+      <version>1.4.2</version>
     </dependency>
     <dependency>
       <groupId>org.eclipse.californium</groupId>

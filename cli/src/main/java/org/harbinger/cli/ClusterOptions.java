@@ -14,6 +14,7 @@ import java.util.function.Function;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
+import org.harbinger.client.Pusher;
 import org.harbinger.server.StandInToken;
 import org.harbinger.transfer.Pages;
 import org.jspecify.annotations.Nullable;
@@ -54,10 +55,28 @@ final class ClusterOptions {
                 .build();
     }
 
+    /** Empty if {@code HARBINGER_TOKEN} is not set. */
+    static String token() {
+        return Objects.requireNonNullElse(System.getenv("HARBINGER_TOKEN"), "").strip();
+    }
+
+    /** Whether there is a secret for {@link #pusher}. */
+    static boolean canPush() {
+        return !token().isEmpty() || System.getenv("HARBINGER_API_KEY") != null;
+    }
+
+    /** Pushes with the operator's token, or else with the client's key. */
+    static Pusher pusher(HarbingerClient client) {
+        if (!canPush()) {
+            throw new IllegalArgumentException(
+                    "set HARBINGER_API_KEY to a key that was made with --push, or HARBINGER_TOKEN to the operator's token");
+        }
+        return token().isEmpty() ? client.pusher() : client.pusher(token());
+    }
+
     /** Runs {@code work} with the token in {@code HARBINGER_TOKEN}. */
     <T> T asOperator(Function<Operator, T> work) {
-        String token =
-                Objects.requireNonNullElse(System.getenv("HARBINGER_TOKEN"), "").strip();
+        String token = token();
         try (HarbingerClient client = connect()) {
             Thread.ofPlatform().daemon().start(this::warnIfUnreachable);
             return work.apply(client.operator(token));

@@ -2,15 +2,32 @@ package org.harbinger.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import org.harbinger.api.Refusal;
+import org.harbinger.client.HarbingerClient;
+import org.harbinger.gateway.Device;
 import org.harbinger.gateway.DeviceRadio;
+import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.WatchedFile;
+import org.harbinger.gateway.gbfs.FeedFollower;
+import org.harbinger.gateway.gbfs.StationRegistrar;
+import org.harbinger.gateway.mqtt.Broker;
+import org.harbinger.gateway.mqtt.MessageFormat;
+import org.harbinger.gateway.mqtt.MessageReader.Quantity;
+import org.harbinger.gateway.mqtt.MqttBridge;
+import org.harbinger.gateway.push.SiblingPushes;
+import org.harbinger.gateway.push.Uploader;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
+import org.harbinger.transfer.Source;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,68 +35,152 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "gateway",
-        description = "Runs a gateway that reads real devices over CoAP and HTTP.",
-        footer = "  harbinger gateway north --devices sensors.csv --address 127.0.0.1:7500")
-@SuppressWarnings("NullAway.Init") // Set by picocli.
+        description = {
+            "Runs a gateway. It reads devices over CoAP and HTTP, or follows an MQTT broker or a GBFS feed.",
+            "To push readings it uses HARBINGER_TOKEN, or else a key in HARBINGER_API_KEY that was made with --push."
+        },
+        customSynopsis = {
+            "harbinger gateway ID --devices=FILE [OPTIONS]",
+            "       harbinger gateway [ID] --mqtt=URL --format=NAME [OPTIONS]",
+            "       harbinger gateway [ID] --gbfs=URL [OPTIONS]"
+        },
+        footer = {
+            "  harbinger gateway north --devices sensors.csv --address 127.0.0.1:7500",
+            "  harbinger gateway lorawan --mqtt mqtt://127.0.0.1:1883 --format chirpstack --value-path /level",
+            "  harbinger gateway bikes --gbfs https://example.org/gbfs.json"
+        })
 final class GatewayCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "ID", description = "The id that it is registered under.")
+    @Parameters(
+            paramLabel = "ID",
+            arity = "0..1",
+            description = "The id that it is registered under. For a broker or a feed, the default is mqtt or gbfs.")
+    @Nullable
     String id;
 
     @Option(
             names = "--devices",
-            required = true,
             paramLabel = "FILE",
-            description = "The devices, in the columns id and url. Further columns declare how each reply is read.")
+            description =
+                    "The devices, in the columns id and url. Further columns declare how each reply is read. A change is taken up at once.")
+    @Nullable
     Path devices;
 
+    @Option(
+            names = "--source-trust",
+            paramLabel = "PEM",
+            description = "The certificates to trust for the devices, the broker or the feed.")
+    @Nullable
+    Path sourceTrusted;
+
     @Mixin
-    FileOptions reading = new FileOptions();
+    ClusterOptions cluster = new ClusterOptions();
 
     @Mixin
     ReplyOptions replies = new ReplyOptions();
 
-    @Option(names = "--address", paramLabel = "HOST:PORT", description = "Where index servers reach it.")
-    String address = "127.0.0.1:7500";
+    @Mixin
+    FileOptions reading = new FileOptions();
 
-    @Option(names = "--credentials", paramLabel = "DIR", description = "A folder with ca.pem and gateway.pem.")
-    Path credentials = Path.of("credentials");
+    @ArgGroup(exclusive = false, heading = "%nTo read devices:%n")
+    RelayOptions relay = new RelayOptions();
 
-    @Option(names = "--reads-per-s", paramLabel = "N", description = "The most that it transmits.")
-    double readsPerSecond = 50;
-
-    @Option(names = "--timeout-ms", paramLabel = "N", description = "How long a device may take to answer, up to 9000.")
-    int timeoutMillis = 4000;
-
-    @Option(
-            names = "--coap-port",
-            paramLabel = "PORT",
-            description = "The UDP port that armed devices report to. By default, the number in --address.")
+    @ArgGroup(exclusive = false, heading = "%nTo follow a broker:%n")
     @Nullable
-    Integer coapPort;
+    MqttOptions mqtt;
+
+    @ArgGroup(exclusive = false, heading = "%nTo follow a feed:%n")
+    @Nullable
+    GbfsOptions gbfs;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Refusal.require(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
-        Refusal.require(address.matches(".+:\\d{1,5}"), "--address", "must be host:port");
-        int udpPort = coapPort != null ? coapPort : Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
         Refusal.require(
-                udpPort >= 0 && udpPort <= 65_535,
-                coapPort != null ? "--coap-port" : "--address",
-                "needs a port up to 65535");
-        Credentials own = Credentials.load(credentials, Role.GATEWAY, id).watched();
-        try (RealHost host = RealHost.startWithoutDisk(1, own);
-                DeviceRadio radio = new DeviceRadio(
-                        replies.read(reading.source(devices)),
-                        Duration.ofMillis(timeoutMillis),
-                        udpPort,
-                        own.secret(),
-                        host.eventLoops(),
-                        host.clock())) {
-            Relay relay = new Relay(
-                    id, readsPerSecond, radio, host.clock(), host.loops().getFirst(), host.newRandom());
-            System.out.println("ready " + host.listen(address, relay).address());
-            Thread.currentThread().join();
+                gbfs == null || (mqtt == null && devices == null),
+                "--gbfs",
+                "cannot be used with --mqtt or --devices; run a gateway for each");
+        try (HarbingerClient client = cluster.connect()) {
+            if (mqtt != null) {
+                followBroker(mqtt, uploaderOf(client));
+            } else if (gbfs != null) {
+                followFeed(gbfs, client);
+            } else {
+                readDevices(client);
+            }
         }
         return 0;
+    }
+
+    private void followBroker(MqttOptions mqtt, Uploader uploader) throws IOException, InterruptedException {
+        Broker broker = mqtt.broker(sourceTrusted);
+        try (MqttBridge bridge = new MqttBridge(mqtt.reader(quantitiesOfDevice()), uploader, RealHost.CLOCK)) {
+            uploader.awaitCluster();
+            bridge.connect(
+                    broker,
+                    Objects.toString(mqtt.clientId, "harbinger-" + Objects.toString(id, "mqtt")),
+                    mqtt.format == MessageFormat.JSON && replies.timePath.isEmpty());
+            announce(broker, uploader);
+            bridge.run();
+        }
+    }
+
+    private Function<String, List<Quantity>> quantitiesOfDevice() throws IOException {
+        if (devices == null) {
+            ReplyFormat format = replies.format();
+            return device -> List.of(new Quantity(reading.idPrefix + device, format));
+        }
+        Source source = reading.source(devices);
+        WatchedFile<Map<String, List<Quantity>>> list = new WatchedFile<>(devices, () -> replies.readSenders(source));
+        list.watch(_ -> {});
+        return device -> list.contents().getOrDefault(device, List.of());
+    }
+
+    private void followFeed(GbfsOptions gbfs, HarbingerClient client) throws IOException, InterruptedException {
+        Uploader uploader = uploaderOf(client);
+        String gateway = Objects.toString(id, "gbfs");
+        String token = ClusterOptions.token();
+        FeedFollower follower = new FeedFollower(
+                gbfs.client(sourceTrusted),
+                token.isEmpty() ? null : new StationRegistrar(client.operator(token), gateway, gbfs.kind),
+                reading.idPrefix,
+                gbfs.ttl(),
+                uploader,
+                RealHost.CLOCK);
+        if (token.isEmpty()) {
+            System.err.println("HARBINGER_TOKEN is not set, so new stations will not be registered.");
+        }
+        uploader.awaitCluster();
+        follower.run(() -> announce(gateway, uploader));
+    }
+
+    private void readDevices(HarbingerClient client) throws IOException, InterruptedException {
+        if (id == null || devices == null) {
+            throw new IllegalArgumentException("give an ID and --devices, or --mqtt, or --gbfs");
+        }
+        Source source = reading.source(devices);
+        WatchedFile<Map<String, Device>> list = new WatchedFile<>(devices, () -> replies.read(source));
+        Credentials own = Credentials.load(relay.credentials, Role.GATEWAY, id).watched();
+        SiblingPushes siblings = new SiblingPushes(ClusterOptions.canPush() ? uploaderOf(client) : null);
+        try (RealHost host = RealHost.startWithoutDisk(1, own);
+                DeviceRadio radio = new DeviceRadio(
+                        list.contents(),
+                        relay.settings(own.secret(), sourceTrusted),
+                        siblings,
+                        host.eventLoops(),
+                        host.clock())) {
+            Relay receiver = new Relay(
+                    id, relay.readsPerSecond, radio, host.clock(), host.loops().getFirst(), host.newRandom());
+            list.watch(radio::replaceDevices);
+            System.out.println("ready " + host.listen(relay.address, receiver).address());
+            Thread.currentThread().join();
+        }
+    }
+
+    private static Uploader uploaderOf(HarbingerClient client) {
+        return new Uploader(ClusterOptions.pusher(client)::push, RealHost.CLOCK);
+    }
+
+    private static void announce(Object source, Uploader uploader) {
+        uploader.logTotalsFromNowOn();
+        System.out.println("ready " + source);
     }
 }

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.harbinger.api.PushedReading;
 import org.harbinger.client.HarbingerClient;
@@ -67,14 +66,8 @@ final class PushCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PushedReading single = single();
-        String token =
-                Objects.requireNonNullElse(System.getenv("HARBINGER_TOKEN"), "").strip();
-        if (token.isEmpty() && System.getenv("HARBINGER_API_KEY") == null) {
-            throw new IllegalArgumentException(
-                    "set HARBINGER_API_KEY to a key that was made with --push, or HARBINGER_TOKEN to the operator's token");
-        }
         try (HarbingerClient client = cluster.connect()) {
-            Pusher pusher = token.isEmpty() ? client.pusher() : client.pusher(token);
+            Pusher pusher = ClusterOptions.pusher(client);
             if (single != null) {
                 send(pusher, PushLines.write(List.of(single)));
             } else if (file == null || file.toString().equals("-")) {

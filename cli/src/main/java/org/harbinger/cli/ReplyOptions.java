@@ -1,9 +1,12 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.harbinger.gateway.Device;
+import org.harbinger.gateway.Header;
 import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.transfer.DeviceList;
 import org.harbinger.transfer.Source;
 import picocli.CommandLine.Help.Visibility;
@@ -47,14 +50,26 @@ final class ReplyOptions {
     Map<String, Device> read(Source list) throws IOException {
         return DeviceList.read(
                 list,
-                new DeviceList.Declared(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest),
-                (url, row) -> new Device(
-                        url,
-                        ReplyFormat.parse(
-                                row.valuePath(),
-                                row.timePath(),
-                                row.inServicePath(),
-                                row.inServiceValue(),
-                                row.measuresOnRequest())));
+                declared(),
+                (at, row) -> new Device(at.url(), formatOf(row), Header.parseLines(at.headers()), at.device()));
+    }
+
+    /** The sensors of each device that sends by itself. */
+    Map<String, List<Quantity>> readSenders(Source list) throws IOException {
+        return DeviceList.readSenders(list, declared(), (id, row) -> new Quantity(id, formatOf(row)));
+    }
+
+    /** For devices that are in no list. */
+    ReplyFormat format() {
+        return formatOf(declared());
+    }
+
+    private DeviceList.Declared declared() {
+        return new DeviceList.Declared(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest);
+    }
+
+    private static ReplyFormat formatOf(DeviceList.Declared row) {
+        return ReplyFormat.parse(
+                row.valuePath(), row.timePath(), row.inServicePath(), row.inServiceValue(), row.measuresOnRequest());
     }
 }

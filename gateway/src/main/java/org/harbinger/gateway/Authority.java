@@ -11,11 +11,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The login, host and port of a device's URL. {@link URI} gives none of them for a host with an underscore, which RFC 3986
+ * The login, host and port of a device's or a broker's URL. {@link URI} gives none of them for a host with an underscore, which RFC 3986
  * allows, and which containers and devices often have.
  */
-final class Authority {
-    private static final Map<String, Integer> USUAL_PORTS = Map.of("coap", 5683, "http", 80, "https", 443);
+public final class Authority {
+    private static final Map<String, Integer> USUAL_PORTS = Map.of(
+            "coap", 5683, "http", 80, "https", 443, "ws", 80, "wss", 443, "mqtt", 1883, "tcp", 1883, "mqtts", 8883,
+            "ssl", 8883);
     private static final Pattern PARTS =
             Pattern.compile("((?<login>[^@]*)@)?(?<host>[\\w.-]+|\\[[^]]+])(:(?<port>\\d{0,5}))?");
 
@@ -25,11 +27,12 @@ final class Authority {
     private final int port;
 
     /** Throws an {@link IllegalArgumentException} for the operator, which never quotes the URL: that may hold a password. */
-    Authority(URI url) {
+    public Authority(URI url) {
         Matcher parts = PARTS.matcher(Objects.toString(url.getRawAuthority(), ""));
         if (!parts.matches()) {
             throw new IllegalArgumentException(
-                    "url must be like http://host/path or http://user:password@host/path, with any @, /, ? or # in a password percent-encoded");
+                    "url must be like %1$s://host or %1$s://user:password@host, with any @, /, ? or # in a login percent-encoded"
+                            .formatted(url.getScheme()));
         }
         login = Objects.toString(parts.group("login"), "");
         host = parts.group("host");
@@ -48,11 +51,11 @@ final class Authority {
     }
 
     /** An IPv6 address keeps its brackets. */
-    String host() {
+    public String host() {
         return host;
     }
 
-    int port() {
+    public int port() {
         return port;
     }
 
@@ -64,14 +67,26 @@ final class Authority {
         return hasUsualPort() ? host : host + ":" + port;
     }
 
+    /** Empty if the URL has no login. */
+    public String user() {
+        return decoded(login.split(":", 2)[0]);
+    }
+
+    public String password() {
+        return login.contains(":") ? decoded(login.split(":", 2)[1]) : "";
+    }
+
+    /** The decoder is for forms, where a plus is a space. */
+    private static String decoded(String text) {
+        return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
+    }
+
     /** The login as an {@code Authorization} header of the Basic scheme (RFC 7617). */
     Optional<String> authorization() {
         if (login.isEmpty()) {
             return Optional.empty();
         }
-        // The decoder is for forms, where a plus is a space.
-        String plain = URLDecoder.decode(login.replace("+", "%2B"), StandardCharsets.UTF_8);
-        String pair = login.contains(":") ? plain : plain + ":";
+        String pair = user() + ":" + password();
         return Optional.of("Basic " + Base64.getEncoder().encodeToString(pair.getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -2,6 +2,7 @@ package org.harbinger.gateway;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.net.SocketAddress;
 import java.net.URI;
 import java.security.SecureRandom;
@@ -89,9 +90,10 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
 
-    CoapLink(int port, Tokens tokens, Clock clock, Addresses addresses, Reports reports) throws IOException {
+    CoapLink(InetSocketAddress own, Tokens tokens, Clock clock, Addresses addresses, Reports reports)
+            throws IOException {
         this.addresses = addresses;
-        this.socket = new CoapSocket(port);
+        this.socket = new CoapSocket(own);
         this.ids = new MessageIds(clock, tokens);
         this.clock = clock;
         this.tokens = tokens;
@@ -100,8 +102,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     }
 
     @Override
-    public Optional<Answer> ask(URI device, Duration patience) throws IOException {
-        Request request = get(device);
+    public Optional<Answer> ask(Device device, Duration patience) throws IOException {
+        Request request = get(device.url());
         request.setConfirmable(false).setToken(Bytes.createBytes(random, Tokens.BYTES));
         return exchange(request, null, patience).map(response -> answerIn(response, OptionalLong.empty()));
     }
@@ -131,7 +133,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                     tooDear ? Hold.REFUSED : Hold.CANCELLED,
                     patience);
         }
-        Observation next = new Observation(sensor, Conditions.of(arm), seq, arm.getMostReports());
+        Observation next = new Observation(sensor, device, Conditions.of(arm), seq, arm.getMostReports());
         next.conditions.forEach(request.getOptions().setObserve(REGISTER)::addUriQuery);
         Optional<Response> answer = exchange(request, next, patience);
         if (answer.filter(CoapLink::isObserved).isPresent()) {
@@ -139,6 +141,11 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         }
         boolean refused = answer.filter(CoapLink::endsObserving).isPresent();
         return armed(answer, refused ? end(key, Hold.REFUSED) : Hold.UNKNOWN);
+    }
+
+    /** Rejects from now on the reports of sensors that are no longer listed at their URL, and says whether any was armed. */
+    boolean dropUnlisted(Devices devices) {
+        return observations.values().removeIf(held -> !devices.isAt(held.sensor, held.url));
     }
 
     /** Stands for the address, port and token of the sensor's last arm or cancel; 0 before the first. */
@@ -164,7 +171,12 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     /** With no destination set, the library would look the name up itself. */
     private Request get(URI device) throws IOException {
         Request request = Request.newGet();
-        request.setDestinationContext(new AddressEndpointContext(addresses.of(device)));
+        InetSocketAddress address = addresses.of(device);
+        if (!socket.canReach(address.getAddress())) {
+            throw new NoRouteToHostException(
+                    "the device cannot be reached from the gateway's CoAP address; set --coap-host");
+        }
+        request.setDestinationContext(new AddressEndpointContext(address));
         if (device.getHost() != null) {
             return request.setURI(device);
         }

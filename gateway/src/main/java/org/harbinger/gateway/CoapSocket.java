@@ -2,6 +2,7 @@ package org.harbinger.gateway;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -29,17 +30,21 @@ final class CoapSocket implements AutoCloseable {
     private static final int MOST_DATAGRAM_BYTES = 65_535;
 
     private final DatagramChannel channel = DatagramChannel.open();
+    private final InetAddress own;
 
     private volatile @Nullable Thread receiving;
 
-    /** {@code port} may be 0 for any. */
-    CoapSocket(int port) throws IOException {
+    /** Its port may be 0 for any. */
+    CoapSocket(InetSocketAddress own) throws IOException {
+        this.own = own.getAddress();
         try {
-            channel.bind(new InetSocketAddress(port));
+            channel.bind(own);
         } catch (BindException e) {
             channel.close();
             throw new IOException(
-                    "UDP port " + port + " cannot be opened for CoAP; choose another with --coap-port", e);
+                    "UDP port " + own.getPort() + " of " + own.getHostString()
+                            + " cannot be opened for CoAP; choose another with --coap-port or --coap-host",
+                    e);
         }
     }
 
@@ -64,8 +69,15 @@ final class CoapSocket implements AutoCloseable {
     InetSocketAddress sourceFor(SocketAddress device) throws IOException {
         try (DatagramChannel route = DatagramChannel.open().connect(device)) {
             return new InetSocketAddress(
-                    route.socket().getLocalAddress(), channel.socket().getLocalPort());
+                    own.isAnyLocalAddress() ? route.socket().getLocalAddress() : own,
+                    channel.socket().getLocalPort());
         }
+    }
+
+    /** False if no route can lead there from the address that this is bound to. */
+    boolean canReach(InetAddress device) {
+        return own.isAnyLocalAddress()
+                || (own.getClass() == device.getClass() && (device.isLoopbackAddress() || !own.isLoopbackAddress()));
     }
 
     /** When this returns, the datagram has left. */

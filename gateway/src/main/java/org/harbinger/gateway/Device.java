@@ -1,11 +1,36 @@
 package org.harbinger.gateway;
 
 import java.net.URI;
+import java.util.List;
 
-/** A row of the device list: where a device is asked, and how its reply is read. */
-public record Device(URI url, ReplyFormat format) {
-    /** Throws an {@link IllegalArgumentException} for the operator if no request could be sent to the URL. */
+/**
+ * A row of the device list: where a device is asked, and how its reply is read.
+ *
+ * @param headers go with each HTTP request
+ * @param sharedName the sensor's {@code device}; empty if it has a battery to itself
+ */
+public record Device(URI url, ReplyFormat format, List<Header> headers, String sharedName) {
+    /** Throws an {@link IllegalArgumentException} for the operator if no request could be sent to the URL, or no reply dated. */
     public Device {
         var _ = new Authority(url);
+        if (format.valuePath() != null && format.timePath() == null && !format.measuresOnRequest()) {
+            throw new IllegalArgumentException(
+                    "value_path needs a time_path, or measures_on_request if the device takes a new reading for each request");
+        }
+        if (!headers.isEmpty() && url.getScheme().equals("coap")) {
+            throw new IllegalArgumentException("http_header cannot be sent over CoAP");
+        }
+    }
+
+    public Device(URI url, ReplyFormat format) {
+        this(url, format, List.of(), "");
+    }
+
+    boolean sharesBatteryWith(Device other) {
+        return !sharedName.isEmpty() && sharedName.equals(other.sharedName);
+    }
+
+    boolean isCoap() {
+        return url.getScheme().equals("coap");
     }
 }

@@ -1,7 +1,6 @@
 package org.harbinger.gateway;
 
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,5 +24,5 @@ interface DeviceLink {
     }
 
     /** Sends one request, never twice, and blocks. Once this returns or throws, the request can no longer leave. */
-    Optional<Answer> ask(URI device, Duration patience) throws IOException;
+    Optional<Answer> ask(Device device, Duration patience) throws IOException;
 }

@@ -2,7 +2,8 @@ package org.harbinger.gateway;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
-import java.net.URI;
+import java.net.InetSocketAddress;
+import java.net.NoRouteToHostException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -10,8 +11,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.DeviceLink.Answer;
 import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.Radio.Hold;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Clock;
@@ -23,74 +26,109 @@ import org.slf4j.LoggerFactory;
 public final class DeviceRadio implements Radio, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
+    private static final Reply UNLISTED = new Reply(Result.RESULT_UNKNOWN_SENSOR, 0, OptionalLong.empty());
 
-    private final Map<String, Device> devices;
+    /**
+     * Armed devices report to {@code coapAddress} under tokens made from {@code secret}, so keep both across starts.
+     *
+     * @param patience how long a device may take to answer
+     */
+    public record Settings(Duration patience, InetSocketAddress coapAddress, String secret, TlsFiles tls) {}
+
     private final Duration patience;
+    private final Consumer<PushedReading> siblingValues;
     private final SampleClock clock;
     private final Addresses addresses;
     private final HttpLink http;
     private final CoapLink coap;
+    private volatile Devices devices;
     private volatile @Nullable Listener listener;
 
-    /** Armed devices report to {@code coapPort} under tokens made from {@code secret}, so keep both across starts. */
+    /** {@code siblingValues} takes what a reply says of the sensors that were not asked for, and must not block. */
     public DeviceRadio(
             Map<String, Device> devices,
-            Duration patience,
-            int coapPort,
-            String secret,
+            Settings settings,
+            Consumer<PushedReading> siblingValues,
             EventLoopGroup loops,
             Clock clock)
             throws IOException {
-        this(devices, patience, coapPort, secret, loops, clock, new Addresses());
+        this(devices, settings, siblingValues, loops, clock, new Addresses());
     }
 
     DeviceRadio(
             Map<String, Device> devices,
-            Duration patience,
-            int coapPort,
-            String secret,
+            Settings settings,
+            Consumer<PushedReading> siblingValues,
             EventLoopGroup loops,
             Clock clock,
             Addresses addresses)
             throws IOException {
         this.addresses = addresses;
-        this.devices = Devices.distinct(devices);
-        this.patience = patience;
+        this.devices = new Devices(devices);
+        this.patience = settings.patience;
+        this.siblingValues = siblingValues;
         this.clock = new SampleClock(clock, loops);
-        this.http = new HttpLink(loops, this.clock, addresses);
-        this.coap = new CoapLink(coapPort, new Tokens(secret), clock, addresses, this::heard);
+        this.http = new HttpLink(loops, this.clock, addresses, settings.tls);
+        this.coap = new CoapLink(settings.coapAddress, new Tokens(settings.secret), clock, addresses, this::heard);
+    }
+
+    /** Takes up a changed list. Sensors that keep their URL keep their arms. Any thread. */
+    public void replaceDevices(Map<String, Device> listed) {
+        devices = new Devices(listed);
+        dropUnlistedArms();
+    }
+
+    /** The servers take an armed sensor's silence as evidence, so they must learn that we no longer hear one. */
+    private void dropUnlistedArms() {
+        if (coap.dropUnlisted(devices)) {
+            Objects.requireNonNull(listener).missed();
+        }
     }
 
     @Override
     public boolean reaches(String sensor) {
-        return devices.containsKey(sensor);
+        return devices.of(sensor) != null;
     }
 
     @Override
     public CompletableFuture<?> prepare(String sensor) {
-        return addresses.lookUp(device(sensor).url());
+        Device device = devices.of(sensor);
+        return device == null ? CompletableFuture.allOf() : addresses.lookUp(device.url());
     }
 
     @Override
     public void transmit(String sensor, long seq, Consumer<Reply> done) {
-        URI device = device(sensor).url();
-        start(
-                sensor,
-                done,
-                sentMillis -> replyIn(sensor, (isCoap(device) ? coap : http).ask(device, patience), sentMillis));
+        Devices listed = devices;
+        start(sensor, listed, done, (device, sentMillis) -> {
+            Optional<Answer> answer = (device.isCoap() ? coap : http).ask(device, patience);
+            listed.forEachSibling(
+                    sensor, (sibling, its) -> share(sibling, replyIn(its, answer, sentMillis), sentMillis));
+            return replyIn(device, answer, sentMillis);
+        });
     }
 
     @Override
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-        URI device = device(sensor).url();
-        if (!isCoap(device)) {
-            Radio.super.transmit(sensor, seq, arm, done);
-            return;
-        }
-        start(sensor, done, sentMillis -> {
-            CoapLink.Armed armed = coap.arm(sensor, device, seq, arm, patience);
-            return replyIn(sensor, armed.answer(), sentMillis).with(armed.hold());
+        start(sensor, devices, done, (device, sentMillis) -> {
+            if (!device.isCoap()) {
+                return replyIn(device, http.ask(device, patience), sentMillis).with(Hold.REFUSED);
+            }
+            CoapLink.Armed armed = coap.arm(sensor, device.url(), seq, arm, patience);
+            if (!devices.isAt(sensor, device.url())) {
+                dropUnlistedArms();
+            }
+            return replyIn(device, armed.answer(), sentMillis).with(armed.hold());
         });
+    }
+
+    /** A value of unknown age is left out. */
+    private void share(String sibling, Reply reply, long sentMillis) {
+        long takenMillis = sentMillis - reply.ageMillis().orElse(0);
+        if (reply.result() == Result.RESULT_OUT_OF_SERVICE) {
+            siblingValues.accept(PushedReading.outOfService(sibling, takenMillis));
+        } else if (reply.result() == Result.RESULT_READING || reply.ageMillis().isPresent()) {
+            siblingValues.accept(PushedReading.of(sibling, reply.value(), takenMillis));
+        }
     }
 
     @Override
@@ -109,48 +147,46 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     private void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept) {
-        Objects.requireNonNull(listener).heard(sensor, seq, replyIn(sensor, report, clock.wallMillis()), accept);
+        Device device = devices.of(sensor);
+        if (device == null) {
+            accept.accept(false);
+        } else {
+            Objects.requireNonNull(listener).heard(sensor, seq, replyIn(device, report, clock.wallMillis()), accept);
+        }
     }
 
-    private static boolean isCoap(URI device) {
-        return device.getScheme().equals("coap");
-    }
-
-    private Device device(String sensor) {
-        return Objects.requireNonNull(devices.get(sensor));
-    }
-
-    private Reply replyIn(String sensor, Optional<Answer> answer, long sentMillis) {
+    private Reply replyIn(Device device, Optional<Answer> answer, long sentMillis) {
         return answer.map(given -> given.flaw().isEmpty()
                         ? Payloads.read(
-                                given.body(),
-                                device(sensor).format(),
-                                given.cachedMillis(),
-                                sentMillis,
-                                clock.wallMillis())
+                                given.body(), device.format(), given.cachedMillis(), sentMillis, clock.wallMillis())
                         : Reply.unusable(given.flaw()))
                 .orElse(Reply.NONE);
     }
 
     private interface Asking {
-        Reply ask(long sentMillis) throws IOException;
+        Reply ask(Device device, long sentMillis) throws IOException;
     }
 
     /** Whatever goes wrong, {@code done} is called: until then the sensor's charge stays open. */
-    private void start(String sensor, Consumer<Reply> done, Asking asking) {
+    private void start(String sensor, Devices listed, Consumer<Reply> done, Asking asking) {
+        Device device = listed.of(sensor);
+        if (device == null) {
+            done.accept(UNLISTED); // It left the list while its probe was queued.
+            return;
+        }
         Thread.startVirtualThread(() -> {
             Reply reply = Reply.NONE;
             try {
-                reply = read(sensor, asking);
+                reply = read(sensor, device, asking);
             } finally {
                 done.accept(reply);
             }
         });
     }
 
-    private Reply read(String sensor, Asking asking) {
+    private Reply read(String sensor, Device device, Asking asking) {
         try {
-            Reply reply = asking.ask(clock.wallMillis());
+            Reply reply = asking.ask(device, clock.wallMillis());
             if (!reply.problem().isEmpty()) {
                 LOG.info("{}: {}", sensor, reply.problem());
             } else if (reply.result() == Result.RESULT_NO_REPLY) {
@@ -160,6 +196,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         } catch (MessageIds.NoneFree e) {
             LOG.debug("Cannot ask {} yet", sensor, e);
             return BUSY;
+        } catch (NoRouteToHostException e) {
+            LOG.warn("Cannot ask {}: {}", sensor, e.getMessage());
+            return Reply.unusable(String.valueOf(e.getMessage()));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot ask {}: {}", sensor, e.toString());
             return Reply.NONE;

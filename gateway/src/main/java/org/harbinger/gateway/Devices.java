@@ -1,38 +1,69 @@
 package org.harbinger.gateway;
 
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a device that is listed under two ids from being given two budgets. */
+/**
+ * The devices that a gateway reads, by sensor id. Rows may have one URL only if they name one {@link Device#sharedName device}, whose
+ * budget their sensors divide. Otherwise a device that is listed under two ids would be given two budgets.
+ */
 final class Devices {
     private static final Logger LOG = LoggerFactory.getLogger(Devices.class);
 
     /** What a request for a URL comes to, however that is spelt. */
     private record Resource(boolean coap, String host, int port, String path, List<String> query) {}
 
-    private Devices() {}
+    /** {@code sharers} are all the sensors at its URL, itself included. */
+    private record Listed(Device device, List<String> sharers) {}
+
+    private final Map<String, Listed> bySensor = new HashMap<>();
 
     /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. */
-    static Map<String, Device> distinct(Map<String, Device> listed) {
-        Map<Resource, String> owners = new HashMap<>();
-        Map<String, Device> devices = new HashMap<>();
+    Devices(Map<String, Device> listed) {
+        Map<Resource, List<String>> byResource = new HashMap<>();
         new TreeMap<>(listed).forEach((id, device) -> {
-            String owner = owners.putIfAbsent(resourceOf(device.url()), id);
-            if (owner == null) {
-                devices.put(id, device);
+            List<String> sharers = byResource.computeIfAbsent(resourceOf(device.url()), _ -> new ArrayList<>(1));
+            if (sharers.isEmpty() || device.sharesBatteryWith(Objects.requireNonNull(listed.get(sharers.getFirst())))) {
+                sharers.add(id);
+                bySensor.put(id, new Listed(device, sharers));
             } else {
-                LOG.warn("{} has the same url as {}, and will not be read: a device has only one budget", id, owner);
+                LOG.warn(
+                        "{} has the same url as {}, and will not be read unless both have the same device",
+                        id,
+                        sharers.getFirst());
             }
         });
-        return Map.copyOf(devices);
+    }
+
+    @Nullable
+    Device of(String sensor) {
+        Listed listed = bySensor.get(sensor);
+        return listed == null ? null : listed.device;
+    }
+
+    boolean isAt(String sensor, URI url) {
+        Device device = of(sensor);
+        return device != null && device.url().equals(url);
+    }
+
+    /** Visits the other sensors whose values are in this one's replies. */
+    void forEachSibling(String sensor, BiConsumer<String, Device> visitor) {
+        for (String other : Objects.requireNonNull(bySensor.get(sensor)).sharers) {
+            if (!other.equals(sensor)) {
+                visitor.accept(other, Objects.requireNonNull(of(other)));
+            }
+        }
     }
 
     private static Resource resourceOf(URI url) {

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLHandshakeException;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
 
@@ -46,11 +47,13 @@ final class HttpLink implements DeviceLink {
     private final Bootstrap bootstrap;
     private final Clock clock;
     private final Addresses addresses;
-    private final SslContext tls = SslContextBuilder.forClient()
-            .endpointIdentificationAlgorithm("HTTPS")
-            .build();
+    private final SslContext tls;
 
-    HttpLink(EventLoopGroup loops, Clock clock, Addresses addresses) throws IOException {
+    HttpLink(EventLoopGroup loops, Clock clock, Addresses addresses, TlsFiles files) throws IOException {
+        this.tls = SslContextBuilder.forClient()
+                .trustManager(files.trustManagers())
+                .endpointIdentificationAlgorithm("HTTPS")
+                .build();
         this.addresses = addresses;
         this.clock = clock;
         // After an ordinary close TCP goes on resending for minutes, and the request could arrive long after its
@@ -63,9 +66,9 @@ final class HttpLink implements DeviceLink {
     }
 
     @Override
-    public Optional<Answer> ask(URI device, Duration patience) throws IOException {
-        boolean secure = device.getScheme().equals("https");
-        Authority authority = new Authority(device);
+    public Optional<Answer> ask(Device device, Duration patience) throws IOException {
+        boolean secure = device.url().getScheme().equals("https");
+        Authority authority = new Authority(device.url());
         long sentMillis = clock.wallMillis();
         CompletableFuture<Optional<Answer>> answer = new CompletableFuture<>();
         ChannelFuture connecting = bootstrap
@@ -86,7 +89,7 @@ final class HttpLink implements DeviceLink {
                                         new Exchange(device, sentMillis, answer));
                     }
                 })
-                .connect(addresses.of(device));
+                .connect(addresses.of(device.url()));
         connecting.addListener(attempt -> {
             if (!attempt.isSuccess()) {
                 answer.complete(Optional.empty());
@@ -101,11 +104,11 @@ final class HttpLink implements DeviceLink {
     }
 
     private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
-        private final URI device;
+        private final Device device;
         private final long sentMillis;
         private final CompletableFuture<Optional<Answer>> answer;
 
-        Exchange(URI device, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
+        Exchange(Device device, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
             this.device = device;
             this.sentMillis = sentMillis;
             this.answer = answer;
@@ -113,15 +116,17 @@ final class HttpLink implements DeviceLink {
 
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            String target = (device.getRawPath().isEmpty() ? "/" : device.getRawPath())
-                    + (device.getRawQuery() == null ? "" : "?" + device.getRawQuery());
+            URI url = device.url();
+            String target = (url.getRawPath().isEmpty() ? "/" : url.getRawPath())
+                    + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery());
             FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, target);
-            Authority authority = new Authority(device);
+            Authority authority = new Authority(url);
             authority.authorization().ifPresent(login -> request.headers().set(HttpHeaderNames.AUTHORIZATION, login));
             request.headers()
                     .set(HttpHeaderNames.HOST, authority.hostHeader())
                     .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
                     .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            device.headers().forEach(header -> request.headers().set(header.name(), header.value()));
             context.writeAndFlush(request);
         }
 
@@ -136,6 +141,15 @@ final class HttpLink implements DeviceLink {
         private Answer answerIn(FullHttpResponse response) {
             if (response.decoderResult().isFailure()) {
                 return Answer.flawed("the reply is not valid HTTP");
+            }
+            if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+                boolean digest = response.headers()
+                        .get(HttpHeaderNames.WWW_AUTHENTICATE, "")
+                        .startsWith("Digest");
+                return Answer.flawed("the reply has the HTTP status 401: "
+                        + (digest
+                                ? "the device wants a Digest login, which would cost two contacts for each read"
+                                : "check the login in url or http_header"));
             }
             if (!response.status().equals(HttpResponseStatus.OK)) {
                 return Answer.flawed(
@@ -165,6 +179,10 @@ final class HttpLink implements DeviceLink {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof SSLHandshakeException) {
+                answer.complete(Optional.of(Answer.flawed(
+                        "TLS failed; if the device's certificate is a private one, name it with --source-trust")));
+            }
             // Or the close would pass off part of such a body as the whole.
             answer.complete(
                     cause instanceof TooLongFrameException

@@ -1,5 +1,6 @@
 package org.harbinger.gateway;
 
+import java.net.URI;
 import java.util.List;
 
 /**
@@ -15,6 +16,7 @@ final class Observation {
     private static final int NONE = -1;
 
     final String sensor;
+    final URI url;
     final List<String> conditions;
 
     private final long lastSeq;
@@ -23,8 +25,9 @@ final class Observation {
     private int messageId = NONE;
     private long heardMillis;
 
-    Observation(String sensor, List<String> conditions, long probeSeq, int mostReports) {
+    Observation(String sensor, URI url, List<String> conditions, long probeSeq, int mostReports) {
         this.sensor = sensor;
+        this.url = url;
         this.conditions = conditions;
         this.seq = probeSeq;
         this.lastSeq = probeSeq + mostReports;

@@ -19,10 +19,6 @@ public record ReplyFormat(
     public static final ReplyFormat UNDECLARED = new ReplyFormat(null, null, null, "", false);
 
     public ReplyFormat {
-        if (valuePath != null && timePath == null && !measuresOnRequest) {
-            throw new IllegalArgumentException(
-                    "value_path needs a time_path, or measures_on_request if the device takes a new reading for each request");
-        }
         if (inServicePath == null && !inServiceValue.isEmpty()) {
             throw new IllegalArgumentException("in_service_value needs an in_service_path");
         }

@@ -72,8 +72,8 @@ class BinaryReplyTest {
         EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
         try {
             URI url = URI.create("http://127.0.0.1:" + device.getAddress().getPort());
-            return new HttpLink(loops, STILL, new Addresses())
-                    .ask(url, Duration.ofSeconds(30))
+            return new HttpLink(loops, STILL, new Addresses(), TlsFiles.NONE)
+                    .ask(new Device(url, ReplyFormat.UNDECLARED), Duration.ofSeconds(30))
                     .map(answer -> Payloads.read(answer.body(), ReplyFormat.UNDECLARED, answer.cachedMillis(), 0, 0))
                     .orElse(Reply.NONE);
         } finally {

@@ -346,9 +346,8 @@ class DeviceRadioTest {
                     scheme + "://localhost:" + (scheme.equals("http") ? http.getLocalPort() : coap.getLocalPort()));
             try (DeviceRadio radio = new DeviceRadio(
                     Map.of("s", new Device(url, format)),
-                    Duration.ofSeconds(30),
-                    0,
-                    "secret",
+                    new DeviceRadio.Settings(Duration.ofSeconds(30), new InetSocketAddress(0), "secret", TlsFiles.NONE),
+                    _ -> {},
                     loops,
                     RealHost.CLOCK,
                     addresses)) {
@@ -437,9 +436,8 @@ class DeviceRadioTest {
     private DeviceRadio radioOnLoopback(String url) throws IOException {
         return new DeviceRadio(
                 Map.of("s", new Device(URI.create(url), format)),
-                Duration.ofSeconds(30),
-                0,
-                "secret",
+                new DeviceRadio.Settings(Duration.ofSeconds(30), new InetSocketAddress(0), "secret", TlsFiles.NONE),
+                _ -> {},
                 loops,
                 RealHost.CLOCK,
                 new Addresses(_ -> InetAddress.getLoopbackAddress()));
@@ -487,16 +485,21 @@ class DeviceRadioTest {
     private DeviceRadio radio(Map<String, URI> urls, Duration patience) throws IOException {
         Map<String, Device> devices = new HashMap<>();
         urls.forEach((id, url) -> devices.put(id, new Device(url, format)));
-        return new DeviceRadio(devices, patience, 0, "secret", loops, new Clock() {
-            @Override
-            public long monotonicNanos() {
-                return 0;
-            }
+        return new DeviceRadio(
+                devices,
+                new DeviceRadio.Settings(patience, new InetSocketAddress(0), "secret", TlsFiles.NONE),
+                _ -> {},
+                loops,
+                new Clock() {
+                    @Override
+                    public long monotonicNanos() {
+                        return 0;
+                    }
 
-            @Override
-            public long wallMillis() {
-                return wall.getAsLong();
-            }
-        });
+                    @Override
+                    public long wallMillis() {
+                        return wall.getAsLong();
+                    }
+                });
     }
 }

@@ -8,6 +8,7 @@ import java.net.BindException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,6 +58,7 @@ class ObserveTest implements Radio.Listener {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     private final BlockingQueue<Heard> heard = new LinkedBlockingQueue<>();
     private volatile boolean accepting = true;
+    private volatile boolean deaf;
     private String secret = "the gateway's key";
     private Clock clock = RealHost.CLOCK;
 
@@ -92,6 +94,29 @@ class ObserveTest implements Radio.Listener {
                     .as("three answers and two notifications")
                     .hasSize(5);
             assertThat(device.stop("c:GET").getFirst()).contains("c.lt=4.5", "c.pmin=1300", "c.con=1");
+        }
+    }
+
+    @Test
+    void aChangedListKeepsAnArmUnlessItsSensorHasAnotherUrl() throws Exception {
+        try (Libcoap device = new Libcoap(folder);
+                DeviceRadio radio = radio(device.url("/bikes"), 0)) {
+            Device same = new Device(URI.create(device.url("/bikes")), ReplyFormat.UNDECLARED);
+            Device other = new Device(URI.create(device.url("/other")), ReplyFormat.UNDECLARED);
+            device.put("/bikes", "7");
+            send(radio, 1, ARM).join();
+
+            radio.replaceDevices(Map.of("s", same, "new", other));
+            device.put("/bikes", "2");
+            assertThat(heard.take()).isEqualTo(new Heard(2, Reply.fresh(2)));
+            assertThat(deaf).isFalse();
+
+            radio.replaceDevices(Map.of("s", other));
+            device.put("/bikes", "9");
+            assertThat(heard.poll(300, TimeUnit.MILLISECONDS))
+                    .as("a value from the old URL")
+                    .isNull();
+            assertThat(deaf).isTrue();
         }
     }
 
@@ -289,7 +314,7 @@ class ObserveTest implements Radio.Listener {
 
     @Test
     void aMessageIdMarksARepeatOnlyUntilADeviceMayUseItAgain() {
-        Observation observation = new Observation("s", List.of(), 1, 63);
+        Observation observation = new Observation("s", URI.create("coap://s"), List.of(), 1, 63);
         assertThat(observation.seqOf(5, 10, 0)).isEqualTo(2);
         assertThat(observation.seqOf(6, 10, 3_000)).isEqualTo(2);
         assertThat(observation.seqOf(7, 10, 330_000)).isEqualTo(3);
@@ -363,9 +388,8 @@ class ObserveTest implements Radio.Listener {
     private DeviceRadio radio(String url, int port) throws IOException {
         DeviceRadio radio = new DeviceRadio(
                 Map.of("s", new Device(URI.create(url), ReplyFormat.UNDECLARED)),
-                Duration.ofSeconds(4),
-                port,
-                secret,
+                new DeviceRadio.Settings(Duration.ofSeconds(4), new InetSocketAddress(port), secret, TlsFiles.NONE),
+                _ -> {},
                 loops,
                 clock);
         radio.listen(this);
@@ -385,5 +409,7 @@ class ObserveTest implements Radio.Listener {
     }
 
     @Override
-    public void missed() {}
+    public void missed() {
+        deaf = true;
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
@@ -236,7 +237,7 @@ class PayloadsTest {
 
     @Test
     void aDeclarationThatCannotWorkIsRefused() {
-        assertThatThrownBy(() -> ReplyFormat.parse("/value", "", "", "", false))
+        assertThatThrownBy(() -> new Device(URI.create("http://a"), ReplyFormat.parse("/value", "", "", "", false)))
                 .hasMessageContaining("needs a time_path");
         assertThatThrownBy(() -> ReplyFormat.parse("$.value", "", "", "", true)).hasMessageContaining("JSON Pointer");
         assertThatThrownBy(() -> ReplyFormat.parse("", "", "", "ok", true))

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -38,13 +39,18 @@ class SharedEndpointTest {
                 .setBurst(3)
                 .build();
         try (DatagramSocket proxy = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-                CoapLink link = new CoapLink(0, new Tokens("k"), RealHost.CLOCK, new Addresses(), (_, _, _, _) -> {})) {
+                CoapLink link = new CoapLink(
+                        new InetSocketAddress(0),
+                        new Tokens("k"),
+                        RealHost.CLOCK,
+                        new Addresses(),
+                        (_, _, _, _) -> {})) {
             Thread.ofPlatform().daemon().start(() -> serve(proxy));
             URI armed = URI.create("coap://127.0.0.1:" + proxy.getLocalPort() + "/one");
             var _ = link.arm("s", armed, 1, arm, PATIENCE);
             for (int i = 1; i < MESSAGE_IDS; i++) {
                 try {
-                    var _ = link.ask(armed.resolve("/two"), PATIENCE);
+                    var _ = link.ask(new Device(armed.resolve("/two"), ReplyFormat.UNDECLARED), PATIENCE);
                 } catch (MessageIds.NoneFree _) {
                     // A gateway says that it is busy.
                 }

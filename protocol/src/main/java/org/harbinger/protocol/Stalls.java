@@ -1,9 +1,9 @@
 package org.harbinger.protocol;
 
-/** Notices when a relay has stood still. Reports wait for it meanwhile, and nothing in them says for how long. For its loop. */
-final class Stalls {
+/** Notices when a gateway has stood still. Reports wait for it meanwhile, and nothing in them says for how long. For one thread. */
+public final class Stalls {
     /** Call {@link #awake} at least this often. */
-    static final long PERIOD_MILLIS = 2_000;
+    public static final long PERIOD_MILLIS = 2_000;
 
     private static final long LEAST_STALL_MILLIS = 3_000;
     /** What waited has been read by then, even from the slowest radio, if that was suspended too. */
@@ -13,11 +13,11 @@ final class Stalls {
     private long stalledMillis;
     private long caughtUpMillis;
 
-    Stalls(long nowMillis) {
+    public Stalls(long nowMillis) {
         awakeMillis = nowMillis;
     }
 
-    void awake(long nowMillis) {
+    public void awake(long nowMillis) {
         if (nowMillis - awakeMillis > LEAST_STALL_MILLIS) {
             stalledMillis = awakeMillis < caughtUpMillis ? stalledMillis : awakeMillis;
             caughtUpMillis = nowMillis + CATCH_UP_MILLIS;
@@ -26,7 +26,7 @@ final class Stalls {
     }
 
     /** The longest that a report which is heard now may have waited. */
-    long longestWaitMillis(long nowMillis) {
+    public long longestWaitMillis(long nowMillis) {
         awake(nowMillis);
         return nowMillis < caughtUpMillis ? nowMillis - stalledMillis : 0;
     }

@@ -29,7 +29,7 @@ public record HostPort(String host, int port) {
      * Where to listen so that others reach this address, given what it resolves to here. Debian, for one, resolves a
      * machine's own name to loopback, which hides the interface that others mean by it.
      */
-    InetSocketAddress toListenOn(InetSocketAddress resolved) {
+    public InetSocketAddress toListenOn(InetSocketAddress resolved) {
         boolean hidden = resolved.getAddress().isLoopbackAddress()
                 && !NUMBERS_OR_LOCALHOST.matcher(host).matches();
         return hidden ? new InetSocketAddress(port) : resolved;

@@ -20,11 +20,13 @@ public enum Column {
     PAUSED(""),
     OUT_OF_SERVICE(""),
     REPORTS(""),
+    DEVICE(""),
     TIME("timestamp datetime takenat"),
     /** Goes with a {@link #TIME} of day, or stands in for it. */
     DATE(""),
     VALUE("reading"),
     URL(""),
+    HTTP_HEADER(""),
     VALUE_PATH(""),
     TIME_PATH(""),
     IN_SERVICE_PATH(""),

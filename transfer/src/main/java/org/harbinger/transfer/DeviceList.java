@@ -8,12 +8,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 
 /** Reads a gateway's devices as an import would, so that one file gives both the same ids. */
 public final class DeviceList {
     private static final List<String> SCHEMES = List.of("coap", "http", "https");
     private static final List<Column> DECLARING = List.of(
+            Column.DEVICE,
+            Column.HTTP_HEADER,
             Column.VALUE_PATH,
             Column.TIME_PATH,
             Column.IN_SERVICE_PATH,
@@ -26,6 +31,9 @@ public final class DeviceList {
         public static final Declared NOTHING = new Declared("", "", "", "", false);
     }
 
+    /** Where a device is asked, with any headers on a line each. {@code device} is empty unless the sensor shares one. */
+    public record Endpoint(URI url, String headers, String device) {}
+
     private DeviceList() {}
 
     /**
@@ -34,15 +42,46 @@ public final class DeviceList {
      * @param defaults stand in for the cells that are blank or absent
      * @param device makes each row's device, or throws an {@link IllegalArgumentException} that says why it cannot
      */
-    public static <T> Map<String, T> read(Source source, Declared defaults, BiFunction<URI, Declared, T> device)
+    public static <T> Map<String, T> read(Source source, Declared defaults, BiFunction<Endpoint, Declared, T> device)
+            throws IOException {
+        return rowsById(
+                source,
+                List.of(Column.ID, Column.URL),
+                row -> device.apply(
+                        new Endpoint(
+                                address(row.text(Column.URL)), row.text(Column.HTTP_HEADER), row.text(Column.DEVICE)),
+                        declared(row, defaults)));
+    }
+
+    /**
+     * The same for devices that send by themselves, and so have no URL. Gives the sensors of each device, under the name that its
+     * messages have: that in the column {@code device}, or else the row's id without the prefix.
+     *
+     * @param sensor takes a row's id
+     */
+    public static <T> Map<String, List<T>> readSenders(
+            Source source, Declared defaults, BiFunction<String, Declared, T> sensor) throws IOException {
+        return rowsById(source, List.of(Column.ID), row -> {
+                    String id = row.text(Column.ID);
+                    Names.requireId("id", id);
+                    String device = textOr(
+                            row, Column.DEVICE, id.substring(source.idPrefix().length()));
+                    return Map.entry(device, sensor.apply(id, declared(row, defaults)));
+                })
+                .values()
+                .stream()
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+    }
+
+    private static <T> Map<String, T> rowsById(Source source, List<Column> required, Function<Row, T> reader)
             throws IOException {
         Map<String, T> devices = new HashMap<>();
-        source.read(List.of(Column.ID, Column.URL), DECLARING, row -> {
+        source.read(required, DECLARING, row -> {
             try {
                 row.requireSound();
                 String id = row.text(Column.ID);
-                T made = device.apply(address(row.text(Column.URL)), declared(row, defaults));
-                Refusal.require(devices.put(id, made) == null, "id", id + " is repeated");
+                Refusal.require(devices.put(id, reader.apply(row)) == null, "id", id + " is repeated");
             } catch (Refusal | IllegalArgumentException flaw) {
                 throw new BadFile(row.line(), String.valueOf(flaw.getMessage()));
             }

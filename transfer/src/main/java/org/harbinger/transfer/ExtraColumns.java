@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class ExtraColumns {
     /** Where an export has them: a JSON object, as a property or in one cell. */
     private static final String EXPORTED = "attributes";
-    /** A gateway reads it from the same file. Any app can read attributes, and could then go round the budget. */
-    private static final String DEVICE_ADDRESS = "url";
+    /** A gateway reads these from the same file. Any app can read attributes, and could then go round the budget. */
+    private static final List<Column> DEVICE_ACCESS = List.of(Column.URL, Column.HTTP_HEADER);
 
     private static final int MOST_NAMED = 40;
 
@@ -101,7 +101,12 @@ final class ExtraColumns {
     }
 
     private boolean isChosen(String key, boolean unpacked) {
-        return chosen == null ? unpacked || !key.equalsIgnoreCase(DEVICE_ADDRESS) : chosen.contains(key);
+        return chosen == null ? unpacked || !givesAccess(key) : chosen.contains(key);
+    }
+
+    private static boolean givesAccess(String key) {
+        String plain = ColumnName.of(key).unwrapped().plain();
+        return DEVICE_ACCESS.stream().anyMatch(column -> column.isOwn(plain));
     }
 
     private void add(String key, String text, boolean unpacked, Map<String, String> texts) {

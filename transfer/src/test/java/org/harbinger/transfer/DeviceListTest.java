@@ -37,6 +37,25 @@ class DeviceListTest {
     }
 
     @Test
+    void devicesThatSendAreFoundByTheNameInTheirMessages() throws IOException {
+        Source list = source("id,device\nbikes,a8\ndocks,a8\nweir,\n", StandardCharsets.UTF_8);
+
+        var senders = DeviceList.readSenders(list, Declared.NOTHING, (id, _) -> id);
+
+        assertThat(senders).containsOnlyKeys("a8", "weir");
+        assertThat(senders.get("a8")).containsExactlyInAnyOrder("bikes", "docks");
+    }
+
+    @Test
+    void anImportOfTheListShowsNoLoginToApps() throws IOException {
+        Desk desk = new Desk(file.resolveSibling(""));
+
+        desk.load("id,lat,lon,URL,HTTP header,owner\na,1,2,http://u:sesame@a,X-Key: sesame,city\n");
+
+        assertThat(desk.registry.sensors.get("a").attributes()).containsOnlyKeys("owner");
+    }
+
+    @Test
     void aLongListNeedsNoLastLineBreak() throws IOException {
         String rows = IntStream.range(0, 200)
                 .mapToObj(n -> n + ",coap://a/" + n + "\n")
@@ -83,7 +102,7 @@ class DeviceListTest {
     }
 
     private Map<String, URI> read(String text, Charset saved) throws IOException {
-        return DeviceList.read(source(text, saved), Declared.NOTHING, (url, _) -> url);
+        return DeviceList.read(source(text, saved), Declared.NOTHING, (endpoint, _) -> endpoint.url());
     }
 
     private Source source(String text, Charset saved) throws IOException {

@@ -45,7 +45,7 @@ class ArchitectureTest {
         "runtime, runtime",
         "sim, runtime",
         "protocol, api runtime",
-        "gateway, runtime protocol",
+        "gateway, api wire client runtime protocol",
         "core, api",
         "cluster, api runtime",
         "index, api runtime protocol core cluster",

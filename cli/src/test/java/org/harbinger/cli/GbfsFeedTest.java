@@ -1,0 +1,185 @@
+package org.harbinger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.gateway.TlsFiles;
+import org.harbinger.gateway.gbfs.FeedClient;
+import org.harbinger.gateway.gbfs.FeedFollower;
+import org.harbinger.gateway.gbfs.StationRegistrar;
+import org.harbinger.gateway.push.Uploader;
+import org.harbinger.runtime.RealHost;
+import org.harbinger.wire.SensorState;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Follows a feed on a real HTTP server into a real cluster. */
+@Timeout(120)
+class GbfsFeedTest {
+    private static final String FEEDS =
+            "{'feeds': [{'name': 'station_status', 'url': 'moved'}, {'name': 'station_information', 'url': 'station_information'}]}";
+
+    private final Map<String, String> files = new ConcurrentHashMap<>();
+    private final List<String> fetched = new CopyOnWriteArrayList<>();
+    private final List<String> warnings = new ArrayList<>();
+    private final HttpServer publisher = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final OneServer server;
+    private long feedSeconds = Instant.now().getEpochSecond() - 100;
+
+    GbfsFeedTest(@TempDir Path folder) throws IOException {
+        server = new OneServer(folder);
+        publisher.createContext("/", this::serve);
+        publisher.start();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        publisher.stop(0);
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {FEEDS, "{'fr': " + FEEDS + "}"})
+    void stationsAreRegisteredAsTheyAppearAndEachFileKeepsToItsTtl(String discovery) throws Exception {
+        publish("gbfs.json", 0, discovery);
+        publishStations(
+                "station_information",
+                86_400,
+                "{'station_id': 1, 'name': 'Quay', 'lat': 48.8, 'lon': 2.3, 'capacity': 20}");
+        publishStations("station_status", 600, status(1, 7, true));
+        FeedFollower follower = follower("gbfs.json");
+
+        assertThat(follower.round()).isBetween(Duration.ofSeconds(480), Duration.ofSeconds(600));
+        follower.round();
+        assertThat(fetched).containsExactly("gbfs.json", "station_status", "station_information", "station_status");
+        assertThat(state("p1").sensor())
+                .isEqualTo(new Sensor("p1", "bike-dock", "paris", 48.8, 2.3, "Quay", 20, 0, false));
+        assertThat(state("p1").reading().value()).isEqualTo(7);
+
+        publishStations(
+                "station_information",
+                86_400,
+                "{'station_id': 1, 'name': 'Old quay', 'lat': 48.8, 'lon': 2.3}",
+                "{'station_id': '2', 'name': [{'language': 'fr', 'text': 'Gare'}], 'lat': 48.9, 'lon': 2.3}");
+        publishStations("station_status", 600, status(1, 7, false), status(2, 3, true));
+        follower.round();
+        assertThat(state("p1").sensor().name()).isEqualTo("Old quay");
+        assertThat(state("p1").answeredOutOfService()).isTrue();
+        assertThat(state("p2").sensor().name()).isEqualTo("Gare");
+        assertThat(state("p2").reading().value()).isEqualTo(3);
+
+        files.remove("station_information");
+        publishStations("station_status", 600, status(1, 8, true), status(3, 1, true));
+        follower.round();
+        assertThat(state("p1").answeredOutOfService()).isFalse();
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void anotherSystemsSensorWithTheSameIdIsLeftAlone() throws Exception {
+        server.operator.putGateways(List.of(Gateway.pushOnly("rival"))).join();
+        Sensor rivals = Sensor.of("p1", "bike-dock", "rival", 48.803, 2.3);
+        server.operator.putSensor(rivals).join();
+        publishStations(
+                "station_information",
+                60,
+                "{'station_id': 1, 'lat': 48.8, 'lon': 2.3}",
+                "{'station_id': 2, 'lat': 0, 'lon': 0}",
+                "{'station_id': 3, 'lat': 48.9, 'lon': 2.3}");
+        publishStations(
+                "station_status", 60, status(1, 7, true), status(2, 7, true), status(3, 7, true), status(4, 7, true));
+
+        follower("station_status").round();
+
+        assertThat(state("p1").sensor()).isEqualTo(rivals);
+        assertThat(state("p1").reading()).isNull();
+        assertThat(state("p3").reading().value()).isEqualTo(7);
+        assertThat(String.join("\n", warnings))
+                .hasLineCount(3)
+                .contains("Station 1 cannot", "--id-prefix", "Station 2 cannot", "0,0", "Station 4 is not in");
+    }
+
+    @Test
+    void whatIsNoFeedOfStationsIsNamed() {
+        files.put("page", "<html>");
+        publish("scooters", 60, "{'feeds': [{'name': 'vehicle_status', 'url': 'vehicles'}]}");
+
+        assertThatThrownBy(() -> follower("page").round()).hasMessageContaining("/page is not whole JSON");
+        assertThatThrownBy(() -> follower("scooters").round()).hasMessageContaining("lists no station_status");
+        assertThatThrownBy(() -> follower("none?key=sesame").round())
+                .hasMessageEndingWith("/none answers with the HTTP status 404");
+    }
+
+    private FeedFollower follower(String file) throws IOException {
+        URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/" + file);
+        return new FeedFollower(
+                new FeedClient(url, List.of(), TlsFiles.NONE),
+                new StationRegistrar(server.operator, "paris", "bike-dock"),
+                "p",
+                null,
+                new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, warnings::add),
+                RealHost.CLOCK);
+    }
+
+    private SensorState state(String id) {
+        return server.operator.sensor(id).join();
+    }
+
+    private String status(int id, int bikes, boolean renting) {
+        return "{'station_id': %d, 'num_bikes_available': %d, 'is_renting': %b, 'last_reported': %d}"
+                .formatted(id, bikes, renting, feedSeconds);
+    }
+
+    private void publishStations(String file, int ttl, String... stations) {
+        publish(file, ttl, "{'stations': [" + String.join(",", stations) + "]}");
+    }
+
+    private void publish(String file, int ttl, String data) {
+        files.put(
+                file,
+                "{'last_updated': %d, 'ttl': %d, 'data': %s}"
+                        .formatted(feedSeconds++, ttl, data)
+                        .replace('\'', '"'));
+    }
+
+    private void serve(HttpExchange exchange) throws IOException {
+        String name = exchange.getRequestURI().getPath().substring(1);
+        try (exchange) {
+            if (name.equals("moved")) {
+                exchange.getResponseHeaders().set("Location", "/station_status");
+                exchange.sendResponseHeaders(301, -1);
+            } else if (!files.containsKey(name)) {
+                exchange.sendResponseHeaders(404, -1);
+            } else {
+                fetched.add(name);
+                exchange.getResponseHeaders().set("Content-Encoding", "gzip");
+                exchange.sendResponseHeaders(200, 0);
+                try (OutputStream body = new GZIPOutputStream(exchange.getResponseBody())) {
+                    body.write(files.get(name).getBytes(StandardCharsets.UTF_8));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package org.harbinger.gateway;
+
+import java.math.BigDecimal;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Reads numbers, flags, ids and times in the spellings that devices and feeds use for them. */
+public final class JsonValues {
+    /** The start of 2000. A smaller number is an uptime, or comes from a clock that was never set. */
+    private static final double LEAST_UNIX_SECONDS = 946_684_800;
+
+    /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
+    private static final double MOST_UNIX_SECONDS = 1e11;
+
+    private JsonValues() {}
+
+    /** Reads a Unix time, in seconds or a finer unit, or an RFC 3339 time with its offset. */
+    public static OptionalLong unixMillis(JsonNode time) {
+        double number = number(time);
+        if (Double.isFinite(number)) {
+            double millis = number < MOST_UNIX_SECONDS ? number * 1000 : number;
+            while (millis >= MOST_UNIX_SECONDS * 1000) {
+                millis /= 1000;
+            }
+            return millis >= LEAST_UNIX_SECONDS * 1000 ? OptionalLong.of((long) millis) : OptionalLong.empty();
+        }
+        if (!time.isString()) {
+            return OptionalLong.empty();
+        }
+        try {
+            return OptionalLong.of(OffsetDateTime.parse(time.stringValue().replace(' ', 'T'))
+                    .toInstant()
+                    .toEpochMilli());
+        } catch (DateTimeParseException | ArithmeticException _) {
+            return OptionalLong.empty();
+        }
+    }
+
+    /** Null unless it is true, false, 1 or 0. */
+    public static @Nullable Boolean flag(JsonNode member) {
+        double number = member.isString() ? Double.NaN : numberOrBoolean(member);
+        return (number == 0 || number == 1) ? Boolean.valueOf(number == 1) : null;
+    }
+
+    /** Empty unless it is a text or a whole number. */
+    public static String id(JsonNode member) {
+        return member.isString() || member.isIntegralNumber() ? member.asString() : "";
+    }
+
+    /** NaN unless it is a number, quoted or not. */
+    public static double number(JsonNode member) {
+        if (member.isString()) {
+            return numberIn(member.stringValue());
+        }
+        return member.isNumber() ? member.numberValue().doubleValue() : Double.NaN;
+    }
+
+    static double numberOrBoolean(JsonNode member) {
+        return member.isBoolean() ? (member.booleanValue() ? 1 : 0) : number(member);
+    }
+
+    static double numberIn(String text) {
+        try {
+            return new BigDecimal(text).doubleValue();
+        } catch (NumberFormatException _) {
+            return Double.NaN;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package org.harbinger.gateway.gbfs;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import org.harbinger.gateway.push.Uploader;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+
+/** Follows one feed. It fetches each of its files once for each {@code ttl}, and passes on what they say. For one thread. */
+public final class FeedFollower {
+    private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
+
+    /** A failed fetch is repeated after the ttl, or after this if that is sooner. */
+    private static final Duration RETRY_PAUSE = Duration.ofSeconds(30);
+
+    private static final Duration FIRST_RETRY_PAUSE = Duration.ofSeconds(2);
+
+    private record Links(URI status, URI information) {}
+
+    private final FeedClient client;
+    private final @Nullable StationRegistrar registrar;
+    private final String idPrefix;
+    private final @Nullable Duration chosenTtl;
+    private final Uploader uploader;
+    private final Clock clock;
+    private final StationReadings readings = new StationReadings();
+
+    /** Null until {@code gbfs.json} has been read, and after any failure, since the publisher may have moved its files. */
+    private @Nullable Links links;
+
+    private Duration statusTtl = FIRST_RETRY_PAUSE;
+    private Set<String> lastStations = Set.of();
+    private Set<String> registered = Set.of();
+    private long informationDueNanos;
+    private boolean hasWorked;
+
+    /**
+     * @param registrar null to register nothing
+     * @param chosenTtl takes the place of the one in {@code station_status}, unless it is null
+     */
+    public FeedFollower(
+            FeedClient client,
+            @Nullable StationRegistrar registrar,
+            String idPrefix,
+            @Nullable Duration chosenTtl,
+            Uploader uploader,
+            Clock clock) {
+        this.client = client;
+        this.registrar = registrar;
+        this.idPrefix = idPrefix;
+        this.chosenTtl = chosenTtl;
+        this.uploader = uploader;
+        this.clock = clock;
+        this.informationDueNanos = clock.monotonicNanos();
+    }
+
+    /**
+     * Runs until it is interrupted, and calls {@code onReady} once the first copy is saved.
+     *
+     * @throws IOException if the feed has a lasting flaw before that. Afterwards, any trouble is taken to pass.
+     */
+    public void run(Runnable onReady) throws IOException, InterruptedException {
+        while (true) {
+            Duration pause;
+            try {
+                boolean isFirst = !hasWorked;
+                pause = round();
+                if (isFirst) {
+                    onReady.run();
+                }
+            } catch (FeedException failure) {
+                if (!hasWorked && !failure.mayPass()) {
+                    throw failure;
+                }
+                links = null;
+                pause = Collections.max(
+                        List.of(failure.retryAfter(), Collections.min(List.of(statusTtl, RETRY_PAUSE))));
+                LOG.warn("{}. Trying again in {} s", failure.getMessage(), pause.toSeconds());
+            }
+            Thread.sleep(pause);
+        }
+    }
+
+    /** Fetches and saves one copy of {@code station_status}, and gives the time left until the next is due. */
+    public Duration round() throws FeedException, InterruptedException {
+        long beganNanos = clock.monotonicNanos();
+        FeedFile status = null;
+        if (links == null) {
+            FeedFile first = client.fetch(client.start());
+            links = linksOf(first);
+            status = links.status.equals(client.start()) ? first : null;
+        }
+        status = status == null ? client.fetch(links.status) : status;
+        long fetchedMillis = clock.wallMillis();
+        statusTtl = Objects.requireNonNullElse(chosenTtl, status.ttl());
+        Map<String, JsonNode> stations = status.stations(uploader::refuse);
+        if (registrar != null
+                && (clock.monotonicNanos() - informationDueNanos >= 0 || hasNewStation(stations.keySet()))) {
+            register(registrar, links.information, stations.keySet());
+        }
+        lastStations = Set.copyOf(stations.keySet());
+        uploader.save(readings.read(
+                status,
+                stations,
+                id -> registrar == null || registered.contains(id) ? idPrefix + id : null,
+                fetchedMillis,
+                uploader::refuse));
+        hasWorked = true;
+        return statusTtl.minusNanos(clock.monotonicNanos() - beganNanos);
+    }
+
+    /** {@code station_information} often has a ttl of a day, and a station should not wait that long. */
+    private boolean hasNewStation(Set<String> stations) {
+        return stations.stream().anyMatch(id -> !registered.contains(id) && !lastStations.contains(id));
+    }
+
+    /** Once the feed has worked, a failure here must not hold up the readings of the stations that are registered. */
+    private void register(StationRegistrar registrar, URI url, Set<String> withStatus)
+            throws FeedException, InterruptedException {
+        Duration pause = RETRY_PAUSE;
+        try {
+            FeedFile information = client.fetch(url);
+            Map<String, JsonNode> stations = information.stations(uploader::refuse);
+            if (!hasWorked) {
+                registrar.prepare();
+            }
+            registered = registrar.register(stations, idPrefix, uploader::refuse);
+            List<String> unlisted =
+                    withStatus.stream().filter(id -> !stations.containsKey(id)).toList();
+            unlisted.forEach(id -> uploader.refuse("Station " + id, "is not in " + FeedFile.INFORMATION));
+            pause = information.ttl();
+        } catch (FeedException | CompletionException failure) {
+            if (!hasWorked) {
+                throw failure;
+            }
+            LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
+        }
+        informationDueNanos = clock.monotonicNanos() + pause.toNanos();
+    }
+
+    /** The operator may have named {@code gbfs.json}, or either of the two files, which then lie side by side. */
+    private Links linksOf(FeedFile first) throws FeedException {
+        if (first.hasStations()) {
+            String url = client.start().toString();
+            return new Links(
+                    URI.create(url.replace(FeedFile.INFORMATION, FeedFile.STATUS)),
+                    URI.create(url.replace(FeedFile.STATUS, FeedFile.INFORMATION)));
+        }
+        return new Links(link(first, FeedFile.STATUS), link(first, FeedFile.INFORMATION));
+    }
+
+    private static URI link(FeedFile discovery, String name) throws FeedException {
+        return discovery
+                .link(name)
+                .orElseThrow(() -> new FeedException(
+                        discovery.url(), "lists no " + name + "; give the gbfs.json of a system that has stations"));
+    }
+}

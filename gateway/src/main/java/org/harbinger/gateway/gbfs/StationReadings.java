@@ -1,0 +1,149 @@
+package org.harbinger.gateway.gbfs;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Refusal;
+import org.harbinger.gateway.JsonValues;
+import org.harbinger.gateway.Unusable;
+import org.harbinger.gateway.push.Uploader;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Turns each copy of {@code station_status} into readings. They are dated by the feed and never by the fetch, so a
+ * frozen feed or a silent station grows old, however often it is fetched.
+ */
+final class StationReadings {
+    /** A publisher's clock may be this far ahead. More is likely a wrong time zone, which would make old counts look fresh. */
+    private static final long SKEW_MILLIS = 60_000;
+
+    /** GBFS lets a feed be this far behind its stations. */
+    private static final long FEED_LAG_MILLIS = 300_000;
+
+    /**
+     * What the feed says of a station.
+     *
+     * @param value NaN if it is closed
+     */
+    private record Statement(double value, long statedMillis) {}
+
+    /** {@code copyMillis} is the time of the newest copy of the file that made the statement. */
+    private record Sent(Statement statement, long dateMillis, long copyMillis) {}
+
+    private final Map<String, Sent> lastSent = new HashMap<>();
+    private long misdatedMillis;
+
+    /**
+     * A station that has not changed gives the same reading again. That is harmless, and mends a cluster that lost it to a restore.
+     *
+     * @param sensorOf gives a station's sensor, or null to leave the station out
+     * @param problems is told the name and flaw of each station that gives no reading
+     */
+    List<Uploader.Entry> read(
+            FeedFile status,
+            Map<String, JsonNode> stations,
+            Function<String, @Nullable String> sensorOf,
+            long nowMillis,
+            BiConsumer<String, String> problems)
+            throws FeedException {
+        long updatedMillis = updatedMillis(status, stations.values(), nowMillis);
+        lastSent.keySet().retainAll(stations.keySet());
+        List<Uploader.Entry> entries = new ArrayList<>();
+        stations.forEach((id, station) -> {
+            String sensor = sensorOf.apply(id);
+            Sent last = lastSent.get(id);
+            // A cache may serve an older copy after a newer one.
+            if (sensor == null || (last != null && updatedMillis < last.copyMillis)) {
+                return;
+            }
+            try {
+                Statement statement = statementOf(station, updatedMillis, nowMillis);
+                long dateMillis = dateOf(statement, last, Math.min(updatedMillis, nowMillis));
+                lastSent.put(id, new Sent(statement, dateMillis, updatedMillis));
+                entries.add(
+                        new Uploader.Entry(new PushedReading(sensor, statement.value, dateMillis), "Station " + id));
+            } catch (Unusable why) {
+                problems.accept("Station " + id, why.getMessage());
+            } catch (Refusal why) {
+                problems.accept("Station " + id, "names no sensor: its " + why.getMessage());
+            }
+        });
+        return entries;
+    }
+
+    /** Some large feeds lack {@code last_updated}. Their newest report stands in for it. */
+    private long updatedMillis(FeedFile status, Collection<JsonNode> stations, long nowMillis) throws FeedException {
+        long millis = status.lastUpdatedMillis()
+                .orElseGet(() -> stations.stream()
+                        .flatMapToLong(station -> reportedMillis(station).stream())
+                        .filter(reported -> reported <= nowMillis + SKEW_MILLIS)
+                        .max()
+                        .orElse(0));
+        if (millis == 0 && !stations.isEmpty()) {
+            throw new FeedException(status.url(), "has no usable time in last_updated or any last_reported");
+        }
+        // A copy that was once from the future must not turn fresh when its time comes.
+        if (millis > nowMillis + SKEW_MILLIS || (millis != 0 && millis == misdatedMillis)) {
+            misdatedMillis = millis;
+            throw new FeedException(
+                    status.url(),
+                    "has a last_updated in the future; check the publisher's time zone, and this machine's clock");
+        }
+        return millis;
+    }
+
+    /** A closure is the publisher's statement, and holds as of the file. A closed station itself has often been silent for weeks. */
+    private static Statement statementOf(JsonNode station, long updatedMillis, long nowMillis) throws Unusable {
+        if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
+            return new Statement(Double.NaN, updatedMillis);
+        }
+        String count = station.has("num_vehicles_available") ? "num_vehicles_available" : "num_bikes_available";
+        double value = JsonValues.number(station.path(count));
+        if (!Double.isFinite(value)) {
+            throw new Unusable("has no number in " + count);
+        }
+        long reportedMillis =
+                reportedMillis(station).orElseThrow(() -> new Unusable("has no time since 2000 in last_reported"));
+        if (reportedMillis > nowMillis + SKEW_MILLIS) {
+            throw new Unusable("has a last_reported in the future");
+        }
+        return new Statement(value, reportedMillis);
+    }
+
+    /**
+     * A publisher can reopen a station, or take a reserved bike off its count, with no new report from it. The cluster would keep the
+     * earlier statement, so the new one is dated just after that, if this makes it no more than a feed's usual lag younger.
+     */
+    private static long dateOf(Statement statement, @Nullable Sent last, long latestMillis) {
+        long millis = Math.min(statement.statedMillis, latestMillis);
+        if (last == null) {
+            return millis;
+        }
+        if (last.statement.equals(statement)) {
+            return last.dateMillis;
+        }
+        return last.dateMillis - millis <= FEED_LAG_MILLIS ? Math.max(millis, last.dateMillis + 1) : millis;
+    }
+
+    /** Version 1 has 1 and 0, and some publishers quote their flags or leave them out. */
+    private static boolean isOn(JsonNode station, String name) throws Unusable {
+        JsonNode member = station.path(name);
+        return switch (member.isString() ? member.stringValue() : member.toString()) {
+            case "true", "1" -> true;
+            case "false", "0" -> false;
+            case String _ when member.isMissingNode() -> true;
+            default -> throw new Unusable("has neither true nor false in " + name);
+        };
+    }
+
+    private static OptionalLong reportedMillis(JsonNode station) {
+        return JsonValues.unixMillis(station.path("last_reported"));
+    }
+}

@@ -1,0 +1,2 @@
+/** Follows a bike-share system's GBFS feed: registers its stations, and pushes their counts. See docs/gbfs.md. */
+package org.harbinger.gateway.gbfs;

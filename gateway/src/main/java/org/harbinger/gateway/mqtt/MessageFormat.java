@@ -1,0 +1,101 @@
+package org.harbinger.gateway.mqtt;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.harbinger.gateway.JsonValues;
+import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.Unusable;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+
+/** What publishers wrap around a device's own payload. */
+public enum MessageFormat {
+    /** The JSON uplink events of ChirpStack 4. */
+    CHIRPSTACK(
+            "application/+/device/+/event/up", "/deviceInfo/devEui", "/object", "/fPort", "/time", "/rxInfo/0/nsTime"),
+
+    /** The uplink messages of The Things Stack 3. */
+    TTS(
+            "v3/+/devices/+/up",
+            "/end_device_ids/device_id",
+            "/uplink_message/decoded_payload",
+            "/uplink_message/f_port",
+            "/uplink_message/received_at",
+            "/received_at"),
+
+    /** The message is the payload. */
+    JSON("#", "/id", "", "", "/taken_at");
+
+    private final String usualTopic;
+    private final String usualIdPath;
+    private final String payloadPath;
+    private final String portPath;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> timePaths;
+
+    MessageFormat(String usualTopic, String usualIdPath, String payloadPath, String portPath, String... timePaths) {
+        this.usualTopic = usualTopic;
+        this.usualIdPath = usualIdPath;
+        this.payloadPath = payloadPath;
+        this.portPath = portPath;
+        this.timePaths = List.of(timePaths);
+    }
+
+    public String usualTopic() {
+        return usualTopic;
+    }
+
+    public String usualIdPath() {
+        return usualIdPath;
+    }
+
+    /** Whether it is the network's own business, such as a join, or a frame on port 0 that has only MAC commands. */
+    boolean isHousekeeping(JsonNode message) {
+        return this != JSON
+                && message.at(portPath).asInt(0) == 0
+                && !message.at(payloadPath).isObject();
+    }
+
+    JsonNode payloadOf(JsonNode message) throws Unusable {
+        JsonNode payload = message.at(payloadPath);
+        if (this != JSON && !payload.isObject()) {
+            throw new Unusable("has no decoded payload at " + payloadPath
+                    + "; give the device a codec or payload formatter in the network server");
+        }
+        return payload;
+    }
+
+    /** The earliest of the wrapper's times, since a radio gateway's clock may be wrong, and an error must not make a reading fresher. */
+    OptionalLong timeOf(JsonNode message) throws Unusable {
+        OptionalLong millis = timePaths.stream()
+                .flatMapToLong(path -> JsonValues.unixMillis(message.at(path)).stream())
+                .min();
+        if (millis.isEmpty()
+                && (this != JSON || !message.at(timePaths.getFirst()).isMissingNode())) {
+            throw new Unusable("has no Unix time, or RFC 3339 time with an offset, at " + timePaths.getFirst());
+        }
+        return millis;
+    }
+
+    /** Paths start at the payload, but the operator may have written them from the top of the message. */
+    ReplyFormat withinPayload(ReplyFormat declared) {
+        if (this == JSON) {
+            return declared;
+        }
+        boolean wrappersTime = timePaths.contains(String.valueOf(declared.timePath()));
+        return new ReplyFormat(
+                shortened(declared.valuePath()),
+                wrappersTime ? null : shortened(declared.timePath()),
+                shortened(declared.inServicePath()),
+                declared.inServiceValue(),
+                false);
+    }
+
+    private @Nullable JsonPointer shortened(@Nullable JsonPointer path) {
+        return path != null && path.toString().startsWith(payloadPath + "/")
+                ? JsonPointer.compile(path.toString().substring(payloadPath.length()))
+                : path;
+    }
+}

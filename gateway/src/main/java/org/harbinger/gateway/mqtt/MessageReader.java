@@ -1,0 +1,126 @@
+package org.harbinger.gateway.mqtt;
+
+import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.harbinger.api.Names;
+import org.harbinger.api.Refusal;
+import org.harbinger.gateway.JsonValues;
+import org.harbinger.gateway.Payload;
+import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.Unusable;
+import tools.jackson.core.JsonPointer;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Finds the device that a message is from, and what it says of each of that device's sensors. Thread-safe. */
+public final class MessageReader {
+    private static final int MOST_BYTES = 256 << 10;
+
+    /** A sensor, and where its device's messages have its value. */
+    public record Quantity(String sensor, ReplyFormat format) {}
+
+    /**
+     * What a message says of one sensor.
+     *
+     * @param value NaN if it is out of service
+     * @param sentMillis empty if the message has no time
+     * @param ageMillis how long before that the value was measured
+     */
+    record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis) {}
+
+    private final MessageFormat format;
+    private final List<TopicPattern> topics;
+    private final JsonPointer idPath;
+    private final Function<String, List<Quantity>> quantitiesOfDevice;
+
+    public MessageReader(
+            MessageFormat format,
+            List<TopicPattern> topics,
+            JsonPointer idPath,
+            Function<String, List<Quantity>> quantitiesOfDevice) {
+        this.format = format;
+        this.topics = topics;
+        this.idPath = idPath;
+        this.quantitiesOfDevice = quantitiesOfDevice;
+    }
+
+    List<MqttTopicFilter> filters() {
+        return topics.stream().map(TopicPattern::filter).toList();
+    }
+
+    /** Tells {@code problems} of each part that cannot be used, in the words of {@link Unusable}, and still gives the others. */
+    List<Sample> read(Message message, Consumer<String> problems) {
+        Optional<TopicPattern> pattern = topics.stream()
+                .filter(topic -> topic.filter().matches(message.topic()))
+                .findFirst();
+        // A session keeps the subscriptions of earlier runs, and an empty message only clears a retained one.
+        if (pattern.isEmpty() || message.body().length == 0) {
+            return List.of();
+        }
+        try {
+            if (message.body().length > MOST_BYTES) {
+                throw new Unusable("has over " + MOST_BYTES + " bytes");
+            }
+            JsonNode root = Payload.parse(message.body());
+            String device = pattern.get().idIn(message.topic()).orElseGet(() -> JsonValues.id(root.at(idPath)));
+            if (device.isEmpty()) {
+                throw new Unusable(
+                        "has no id at " + idPath + "; check --format, give --id-path, or put {id} in --topic");
+            }
+            return format.isHousekeeping(root) ? List.of() : samplesOf(device, root, problems);
+        } catch (Unusable why) {
+            problems.accept(why.getMessage());
+            return List.of();
+        }
+    }
+
+    private List<Sample> samplesOf(String device, JsonNode root, Consumer<String> problems) throws Unusable {
+        List<Quantity> quantities = quantitiesOfDevice.apply(device);
+        if (quantities.isEmpty()) {
+            throw new Unusable("is from device " + device + ", which the device list lacks");
+        }
+        OptionalLong wrapperMillis = format.timeOf(root);
+        JsonNode payload = format.payloadOf(root);
+        if (format == MessageFormat.JSON && payload instanceof ObjectNode members) {
+            forgetWrapper(members, quantities);
+        }
+        List<Sample> samples = new ArrayList<>(quantities.size());
+        for (Quantity quantity : quantities) {
+            try {
+                Names.requireId("id", quantity.sensor);
+                samples.add(sampleOf(
+                        quantity.sensor, new Payload(payload, format.withinPayload(quantity.format)), wrapperMillis));
+            } catch (Unusable why) {
+                problems.accept(why.getMessage() + " (sensor " + quantity.sensor + ")");
+            } catch (Refusal why) {
+                problems.accept("names no sensor: its " + why.getMessage());
+            }
+        }
+        return samples;
+    }
+
+    /** The id and {@code taken_at} of a plain message have been read, so they must not count as undeclared members. */
+    private void forgetWrapper(ObjectNode members, List<Quantity> quantities) {
+        if (idPath.tail().matches()) {
+            members.remove(idPath.getMatchingProperty());
+        }
+        if (quantities.stream().allMatch(quantity -> quantity.format.timePath() == null)) {
+            members.remove("taken_at");
+        }
+    }
+
+    private static Sample sampleOf(String sensor, Payload payload, OptionalLong wrapperMillis) throws Unusable {
+        return new Sample(
+                sensor,
+                payload.value(),
+                LongStream.concat(payload.takenMillis().stream(), wrapperMillis.stream())
+                        .min(),
+                payload.ageMillis().orElse(0));
+    }
+}

@@ -1,0 +1,67 @@
+package org.harbinger.gateway.push;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Readings that wait to be saved. One request is out at a time, and the next takes all that came meanwhile. So a lone reading leaves at
+ * once, and a flood leaves in large batches. Any thread may add to it.
+ */
+public final class PushQueue {
+    /** About 50 MB. */
+    static final int MOST_UNCONFIRMED = 200_000;
+
+    private record Confirmed(List<Uploader.Entry> entries, Runnable confirm) {}
+
+    private final Uploader uploader;
+    private final ArrayDeque<Confirmed> confirmed = new ArrayDeque<>();
+    private final ArrayDeque<Uploader.Entry> unconfirmed = new ArrayDeque<>();
+
+    public PushQueue(Uploader uploader) {
+        this.uploader = uploader;
+    }
+
+    /** Runs {@code confirm} once the entries are saved or refused. These are never dropped, so their source must bound them. */
+    public synchronized void add(List<Uploader.Entry> entries, Runnable confirm) {
+        confirmed.add(new Confirmed(entries, confirm));
+        notifyAll();
+    }
+
+    /** For a source that cannot be held back. If the queue is full, the oldest such reading gives way. */
+    public synchronized void add(Uploader.Entry entry) {
+        if (unconfirmed.size() == MOST_UNCONFIRMED) {
+            unconfirmed.remove();
+            uploader.refuse("The oldest readings", "are dropped, since " + MOST_UNCONFIRMED + " wait for the cluster");
+        }
+        unconfirmed.add(entry);
+        notifyAll();
+    }
+
+    /** Saves what is added, until this thread is interrupted or {@link Uploader#save} throws. */
+    public void run() throws InterruptedException {
+        while (true) {
+            saveNext();
+        }
+    }
+
+    void saveNext() throws InterruptedException {
+        List<Uploader.Entry> batch = new ArrayList<>();
+        List<Runnable> confirmations = new ArrayList<>();
+        synchronized (this) {
+            while (confirmed.isEmpty() && unconfirmed.isEmpty()) {
+                wait();
+            }
+            while (!confirmed.isEmpty() && batch.size() < Uploader.BATCH_READINGS) {
+                Confirmed next = confirmed.remove();
+                batch.addAll(next.entries);
+                confirmations.add(next.confirm);
+            }
+            for (int taken = 0; !unconfirmed.isEmpty() && taken < Uploader.BATCH_READINGS; taken++) {
+                batch.add(unconfirmed.remove());
+            }
+        }
+        uploader.save(batch);
+        confirmations.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,118 @@
+package org.harbinger.gateway.gbfs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.harbinger.api.PushedReading;
+import org.harbinger.gateway.SetClock;
+import org.harbinger.gateway.push.Uploader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+class StationReadingsTest {
+    private static final long NOW = SetClock.START_MILLIS / 1000;
+
+    private final StationReadings readings = new StationReadings();
+    private final List<String> problems = new ArrayList<>();
+    private long nowSeconds = NOW;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'station_id': 7, 'num_bikes_available': 5, 'is_installed': 1, 'is_renting': 1, 'last_reported': 1799999990",
+                "'station_id': '7', 'num_bikes_available': '5', 'is_renting': 'true', 'is_returning': false, 'last_reported': 1799999990000",
+                "'station_id': '7', 'num_vehicles_available': 5, 'is_renting': true, 'last_reported': '2027-01-15T08:59:50+01:00'"
+            })
+    void eachVersionsCountIsDatedByItsStationsReport(String members) throws FeedException {
+        assertThat(read(NOW, "{" + members + "}")).containsExactly(PushedReading.of("7", 5, 1000 * (NOW - 10)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'is_renting': false", "'is_renting': 0", "'is_installed': false, 'is_renting': true"})
+    void aClosedStationIsOutOfServiceAsOfTheFile(String flags) throws FeedException {
+        assertThat(read(NOW - 5, "{'station_id': 7, 'num_bikes_available': 5, " + flags + "}"))
+                .containsExactly(PushedReading.outOfService("7", 1000 * (NOW - 5)));
+    }
+
+    @Test
+    void aFrozenFeedAndASilentStationGrowOld() throws FeedException {
+        String stations = open(7, 5, NOW + 20) + "," + closed(8);
+        List<PushedReading> first = read(NOW + 30, stations);
+        nowSeconds += 86_400;
+
+        assertThat(first).map(PushedReading::takenAtMillis).containsOnly(1000 * NOW);
+        assertThat(read(NOW + 30, stations)).isEqualTo(first);
+        assertThat(read(nowSeconds, stations).getFirst()).isEqualTo(first.getFirst());
+    }
+
+    @Test
+    void aCopyFromTheFutureIsNeverUsed() {
+        for (int hour = 0; hour < 2; hour++) {
+            assertThatThrownBy(() -> read(NOW + 3600, open(7, 5, NOW))).hasMessageContaining("time zone");
+            nowSeconds += 3600;
+        }
+    }
+
+    @Test
+    void aChangeWithNoNewReportComesJustAfterWhatItReplaces() throws FeedException {
+        read(NOW - 20, open(1, 5, NOW - 60) + "," + closed(2) + "," + closed(3));
+
+        assertThat(read(NOW, open(1, 4, NOW - 60) + "," + open(2, 5, NOW - 60) + "," + open(3, 5, NOW - 86_400)))
+                .containsExactly(
+                        PushedReading.of("1", 4, 1000 * (NOW - 60) + 1),
+                        PushedReading.of("2", 5, 1000 * (NOW - 20) + 1),
+                        PushedReading.of("3", 5, 1000 * (NOW - 86_400)));
+        assertThat(read(NOW - 20, open(1, 5, NOW - 60)))
+                .as("an older copy from a cache")
+                .isEmpty();
+    }
+
+    @Test
+    void aBadStationIsNamedAndCostsNoOther() throws FeedException {
+        String stations = String.join(
+                ",",
+                "null",
+                open(1, 5, 86_400),
+                open(2, 5, NOW + 3600),
+                "{'station_id': 3, 'last_reported': 1800000000}",
+                "{'station_id': 4, 'is_renting': null}",
+                open(5, 1, NOW),
+                open(5, 2, NOW),
+                open(6, 5, NOW),
+                open(6, 5, NOW));
+
+        assertThat(read(0, stations)).containsExactly(PushedReading.of("6", 5, 1000 * NOW));
+        assertThat(problems)
+                .containsExactly(
+                        "Entry 1 of http://feed/status has no station_id",
+                        "Station 5 has several entries that differ in http://feed/status",
+                        "Station 1 has no time since 2000 in last_reported",
+                        "Station 2 has a last_reported in the future",
+                        "Station 3 has no number in num_bikes_available",
+                        "Station 4 has neither true nor false in is_renting");
+    }
+
+    private static String open(int id, int bikes, long reported) {
+        return "{'station_id': %d, 'num_bikes_available': %d, 'last_reported': %d}".formatted(id, bikes, reported);
+    }
+
+    private static String closed(int id) {
+        return "{'station_id': %d, 'is_renting': false}".formatted(id);
+    }
+
+    private List<PushedReading> read(long updated, String stations) throws FeedException {
+        String json = "{'last_updated': %d, 'data': {'stations': [%s]}}".formatted(updated, stations);
+        FeedFile file = new FeedFile(
+                URI.create("http://feed/status?key=sesame"), JsonMapper.shared().readTree(json.replace('\'', '"')));
+        BiConsumer<String, String> log = (subject, predicate) -> problems.add(subject + " " + predicate);
+        return readings.read(file, file.stations(log), id -> id, 1000 * nowSeconds, log).stream()
+                .map(Uploader.Entry::reading)
+                .toList();
+    }
+}

@@ -1,0 +1,156 @@
+package org.harbinger.gateway.mqtt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.hivemq.client.mqtt.datatypes.MqttTopic;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.SetClock;
+import org.harbinger.gateway.mqtt.MessageReader.Quantity;
+import org.harbinger.gateway.mqtt.MessageReader.Sample;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.core.JsonPointer;
+
+class MessageReaderTest {
+    private static final OptionalLong EIGHT = OptionalLong.of(SetClock.START_MILLIS);
+
+    private static final String CHIRPSTACK = """
+            {'deduplicationId': '3ac7e3c4', 'time': '2027-01-15T08:00:00.000123+00:00',
+             'deviceInfo': {'deviceName': 'Weir', 'devEui': '0101', 'tags': {}}, 'fCnt': 4, 'fPort': 1, 'data': 'qg==',
+             'object': {'level': 1.3, 'battery': 3.6},
+             'rxInfo': [{'gatewayId': '0016', 'nsTime': '2027-01-15T08:00:00.200+00:00', 'rssi': -36}]}""";
+
+    private static final String TTS = """
+            {'end_device_ids': {'device_id': 'weir', 'application_ids': {'application_id': 'rivers'}, 'dev_eui': '0004'},
+             'received_at': '2027-01-15T08:00:00.210000000Z',
+             'uplink_message': {'f_port': 1, 'frm_payload': 'qg==', 'decoded_payload': {'level': 1.3, 'battery': 3.6},
+                                'rx_metadata': [{'time': '1980-01-06T00:00:00Z'}], 'received_at': '2027-01-15T08:00:00.000456789Z'}}""";
+
+    private final List<String> problems = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"/level, ''", "/object/level, /time"})
+    void readsChirpStack(String valuePath, String timePath) {
+        assertThat(read(MessageFormat.CHIRPSTACK, valuePath, timePath, CHIRPSTACK))
+                .containsExactly(new Sample("0101", 1.3, EIGHT, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/level, ''", "/uplink_message/decoded_payload/level, /received_at"})
+    void readsTheThingsStack(String valuePath, String timePath) {
+        assertThat(read(MessageFormat.TTS, valuePath, timePath, TTS))
+                .containsExactly(new Sample("weir", 1.3, EIGHT, 0));
+    }
+
+    @Test
+    void aRadioGatewaysClockCannotMakeAnUplinkFresher() {
+        String ahead = CHIRPSTACK.replace("08:00:00.000123", "08:30:00");
+
+        assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", ahead)
+                        .getFirst()
+                        .sentMillis())
+                .hasValue(SetClock.START_MILLIS + 200);
+    }
+
+    @Test
+    void joinsAndMacFramesAreNeitherReadingsNorProblems() {
+        assertThat(read(
+                        MessageFormat.TTS,
+                        "/level",
+                        "",
+                        "{'end_device_ids': {'device_id': 'weir'}, 'join_accept': {}}"))
+                .isEmpty();
+        assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", "{'deviceInfo': {'devEui': '01'}, 'fPort': 0}"))
+                .isEmpty();
+        assertThat(problems).isEmpty();
+    }
+
+    @Test
+    void readsPlainJson() {
+        assertThat(read(
+                        MessageFormat.JSON,
+                        "",
+                        "",
+                        "{'id': 19335882998, 'value': 7, 'taken_at': '2027-01-15T08:00:00Z'}"))
+                .containsExactly(new Sample("19335882998", 7, EIGHT, 0));
+        assertThat(read(MessageFormat.JSON, "", "", "{'id': '007', 'out_of_service': true, 'age': 2}"))
+                .containsExactly(new Sample("007", Double.NaN, OptionalLong.empty(), 2000));
+        assertThat(read(MessageFormat.JSON, "/d/0", "/taken_at", "{'id': 'a', 'd': ['7'], 'taken_at': 1800000000}"))
+                .containsExactly(new Sample("a", 7, EIGHT, 0));
+    }
+
+    @Test
+    void aTopicCanNameADeviceWithSeveralSensorsOfWhichOneIsMissing() {
+        MessageReader reader = new MessageReader(
+                MessageFormat.JSON,
+                List.of(new TopicPattern("docks/{id}/state")),
+                JsonPointer.compile("/id"),
+                device -> Stream.of("bikes", "ebikes", "free")
+                        .map(name ->
+                                new Quantity(device + "-" + name, ReplyFormat.parse("/" + name, "", "", "", false)))
+                        .toList());
+
+        assertThat(reader.read(message("docks/d7/state", "{'bikes': 7, 'free': 13}"), problems::add))
+                .map(sample -> sample.sensor() + " " + sample.value())
+                .containsExactly("d7-bikes 7.0", "d7-free 13.0");
+        assertThat(reader.read(message("an/old/subscription", "{'id': 'd7', 'bikes': 1}"), problems::add))
+                .isEmpty();
+        assertThat(problems).containsExactly("has no number or boolean at /ebikes (sensor d7-ebikes)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        JSON       | {'id': 'a', 'value': 7                          | nor valid JSON
+        JSON       | 7                                               | has no id at /id
+        JSON       | " "                                             | has no id at /id
+        JSON       | {'id': ['a'], 'value': 7}                       | has no id at /id
+        JSON       | {'id': 'a\\n', 'value': 7}                      | control characters
+        JSON       | {'id': 'a', 'value': 1e999}                     | has no number
+        JSON       | {'id': 'a', 'value': 7, 'fault': 1}             | undeclared members fault
+        JSON       | {'id': 'a', 'value': 7, 'taken_at': 'noon'}     | at /taken_at
+        JSON       | {'id': 'a', 'value': 7, 'time': {}}             | at /time
+        CHIRPSTACK | {'devEUI': 'AgI=', 'fPort': 5}                  | check --format
+        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'object': {}}  | at /time
+        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'time': 1800000000} | give the device a codec
+        """)
+    void aBadMessageNamesItsCause(MessageFormat format, String body, String cause) {
+        assertThat(read(format, "", "", body)).isEmpty();
+        assertThat(problems).singleElement().asString().contains(cause);
+    }
+
+    @Test
+    void undatedMessagesKeepTheirOrderAndDoNotGrowYoungerWhileTheBridgeIsPaused() {
+        SetClock clock = new SetClock();
+        ArrivalTimes arrivals = new ArrivalTimes(clock);
+        long start = clock.wallMillis();
+
+        assertThat(Stream.of("a", "a", "b").map(arrivals::dateMillis)).containsExactly(start, start + 1, start);
+        clock.advance(3_600_000);
+        assertThat(arrivals.dateMillis("a")).isEqualTo(start + 2);
+        for (int second = 0; second < 20; second++) {
+            clock.advance(1000);
+            arrivals.tick();
+        }
+        assertThat(arrivals.dateMillis("a")).isEqualTo(clock.wallMillis());
+    }
+
+    private List<Sample> read(MessageFormat format, String valuePath, String timePath, String body) {
+        ReplyFormat declared = ReplyFormat.parse(valuePath, timePath, "", "", false);
+        return new MessageReader(
+                        format,
+                        List.of(new TopicPattern("#")),
+                        JsonPointer.compile(format.usualIdPath()),
+                        device -> List.of(new Quantity(device, declared)))
+                .read(message("any", body), problems::add);
+    }
+
+    private static Message message(String topic, String body) {
+        return new Message(MqttTopic.of(topic), body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), false, null);
+    }
+}
