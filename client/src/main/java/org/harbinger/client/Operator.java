@@ -72,6 +72,11 @@ public final class Operator {
         this.tickets = queuesByToken.computeIfAbsent(token, unused -> new TicketQueue(lanes, headers));
     }
 
+    /** Pushes readings of any sensor. */
+    public Pusher pusher() {
+        return new Pusher(lanes, headers);
+    }
+
     /** Registers, changes or moves a sensor. */
     public CompletableFuture<Written> putSensor(SensorWrite sensor) {
         return call("PUT", sensorPath(sensor.id()), sensor, Written.class);

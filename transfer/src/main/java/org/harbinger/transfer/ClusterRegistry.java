@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.wire.BulkReport;
@@ -33,4 +34,6 @@ public interface ClusterRegistry {
     void putKindModel(String kind, byte[] model);
 
     BulkReport putModels(List<Model> models);
+
+    BulkReport push(List<PushedReading> readings);
 }

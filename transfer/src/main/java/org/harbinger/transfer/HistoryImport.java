@@ -10,11 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.client.Operator;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.forecast.History;
@@ -80,6 +83,7 @@ public final class HistoryImport {
     private final ImportReport report;
     private final Progress progress;
     private final Map<Kind, Sample> samples = new LinkedHashMap<>();
+    private final List<PushedReading> closures = new ArrayList<>();
     private final Meanings meanings;
     private long rows;
     private long closedRows;
@@ -99,7 +103,7 @@ public final class HistoryImport {
             Source.Contents contents = check(source, spill);
             for (int part = 0; part < spill.parts(); part++) {
                 progress.at("Grouping", part, spill.parts());
-                usable(spill.read(part), report).forEach(this::sample);
+                usable(spill.read(part), report, closures::add).forEach(this::sample);
             }
             report.note(
                     "%,d rows: %,d readings of %,d sensors, %,d refused.", rows, readings, sensors, report.refused());
@@ -115,6 +119,7 @@ public final class HistoryImport {
                 samples.forEach((kind, sample) -> fitters.put(kind, fitKind(kind, sample)));
                 fitSensors(spill, fitters);
                 report.note("Saved the models of %,d sensors.", report.accepted());
+                pushClosures();
             }
         }
     }
@@ -166,7 +171,8 @@ public final class HistoryImport {
         }
     }
 
-    private List<Series.Usable> usable(Map<String, Series> part, ImportReport refusals) {
+    private List<Series.Usable> usable(
+            Map<String, Series> part, ImportReport refusals, Consumer<PushedReading> closed) {
         Map<String, Sensor> registered = registry.find(List.copyOf(part.keySet()));
         Map<String, Kind> kinds = registry.kinds().stream().collect(Collectors.toMap(Kind::name, kind -> kind));
         List<Series.Usable> usable = new ArrayList<>();
@@ -178,7 +184,7 @@ public final class HistoryImport {
             } else if (options.kind() != null && !options.kind().equals(kind.name())) {
                 series.refuseAll(id, "id is that of a " + kind.name() + ", and not of the --kind given", refusals);
             } else {
-                series.clean(sensor, kind, meanings, refusals).ifPresent(usable::add);
+                series.clean(sensor, kind, meanings, refusals, closed).ifPresent(usable::add);
             }
         });
         return usable;
@@ -230,7 +236,7 @@ public final class HistoryImport {
         ImportReport alreadyTold = new ImportReport(Writer.nullWriter());
         try (Pipeline pipeline = new Pipeline()) {
             for (int part = 0; part < spill.parts(); part++) {
-                List<Series.Usable> all = usable(spill.read(part), alreadyTold).stream()
+                List<Series.Usable> all = usable(spill.read(part), alreadyTold, _ -> {}).stream()
                         .filter(sensor -> fitters.containsKey(sensor.kind()))
                         .toList();
                 for (int from = 0; from < all.size(); from += BATCH_MODELS) {
@@ -244,6 +250,18 @@ public final class HistoryImport {
                 }
             }
             pipeline.finish();
+        }
+    }
+
+    /** A closure that is too old to count, or that a later reading has ended, changes nothing and is no error. */
+    private void pushClosures() {
+        long saved = 0;
+        for (int from = 0; from < closures.size(); from += Operator.BATCH_ROWS) {
+            saved += registry.push(closures.subList(from, Math.min(closures.size(), from + Operator.BATCH_ROWS)))
+                    .created();
+        }
+        if (saved > 0) {
+            report.note("%,d sensors are out of service as of their last row.", saved);
         }
     }
 

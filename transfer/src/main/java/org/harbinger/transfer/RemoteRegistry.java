@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.client.Operator;
@@ -73,6 +74,12 @@ public final class RemoteRegistry implements ClusterRegistry {
     public void putKindModel(String kind, byte[] model) {
         written.set(true);
         operator.putKindModel(kind, model).join();
+    }
+
+    @Override
+    public BulkReport push(List<PushedReading> readings) {
+        written.set(true);
+        return operator.pusher().push(readings).join();
     }
 
     @Override

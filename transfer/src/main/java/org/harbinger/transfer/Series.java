@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.History;
 
@@ -42,8 +44,11 @@ final class Series {
     /**
      * Puts the rows in time order and in the kind's unit, without repeats. A blank, a fault code, a closure or a time
      * with two values starts a gap. Empty if no reading is left.
+     *
+     * @param closures is told if the sensor was last out of service, even if it has no reading
      */
-    Optional<Usable> clean(Sensor sensor, Kind kind, Meanings judge, ImportReport report) {
+    Optional<Usable> clean(
+            Sensor sensor, Kind kind, Meanings judge, ImportReport report, Consumer<PushedReading> closures) {
         double[] readings = readings(sensor, kind, judge, report);
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
@@ -69,6 +74,9 @@ final class Series {
                 keptMillis.add(timeMillis);
                 keptValues.add(value);
             }
+        }
+        if (closedMillis >= lastMillis) {
+            closures.accept(PushedReading.outOfService(sensor.id(), closedMillis));
         }
         if (count == 0) {
             return Optional.empty();

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Habits;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A feed goes on counting the bikes of a closed station. Those counts are no readings. */
 class ClosedHistoryTest {
     private static final int ROWS = 100;
+    private static final PushedReading CLOSED_AT_THE_END =
+            PushedReading.outOfService("a", 1000L * (1_790_000_000 + 300 * (ROWS - 1)));
 
     private final Desk desk;
 
@@ -35,12 +38,14 @@ class ClosedHistoryTest {
         "out_of_service,,yes",
         "status,open,Closed"
     })
-    void aStationThatEndsClosedKeepsOnlyItsHabits(String column, String open, String closed) throws IOException {
+    void aStationThatEndsClosedIsOutOfServiceAndKeepsOnlyItsHabits(String column, String open, String closed)
+            throws IOException {
         ImportReport report = desk.loadHistory(history(column, open, closed, row -> row == ROWS - 1));
         assertThat(report.refused()).isZero();
         assertThat(report.summary()).contains("99 readings", "1 rows say that their sensor was out of service");
         assertThat(hasEvidence()).isFalse();
         assertThat(Habits.isBlank(Kind.BIKE_DOCK, model())).isFalse();
+        assertThat(desk.registry.pushed).containsExactly(CLOSED_AT_THE_END);
     }
 
     @Test
@@ -50,6 +55,7 @@ class ClosedHistoryTest {
         byte[] withGap = model();
         desk.loadHistory(file);
         assertThat(model()).isEqualTo(withGap);
+        assertThat(desk.registry.pushed).isEmpty();
         assertThat(hasEvidence()).isTrue();
     }
 
@@ -57,6 +63,7 @@ class ClosedHistoryTest {
     void oneThatWasNeverOpenGetsNoModel() throws IOException {
         desk.loadHistory(history("is_renting", "true", "false", _ -> true));
         assertThat(desk.registry.models).isEmpty();
+        assertThat(desk.registry.pushed).containsExactly(CLOSED_AT_THE_END);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
@@ -24,7 +25,14 @@ final class MemoryRegistry implements ClusterRegistry {
     final TreeMap<String, Sensor> sensors = new TreeMap<>();
     final Map<String, byte[]> models = new LinkedHashMap<>();
     final Map<String, Expected> expected = new TreeMap<>();
+    final List<PushedReading> pushed = new ArrayList<>();
     int writesLeft = Integer.MAX_VALUE;
+
+    @Override
+    public synchronized BulkReport push(List<PushedReading> readings) {
+        pushed.addAll(readings);
+        return new BulkReport(readings.size(), 0, 0, List.of());
+    }
 
     @Override
     public synchronized Map<String, Sensor> find(List<String> ids) {
