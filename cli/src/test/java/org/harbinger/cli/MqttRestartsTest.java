@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +51,7 @@ class MqttRestartsTest {
     MqttRestartsTest(@TempDir Path folder) throws IOException {
         this.folder = folder;
         broker = new Mosquitto(folder, "allow_anonymous true");
-        server = new OneServer(folder.resolve("first"));
+        server = new OneServer(folder.resolve("server"));
         server.operator.putGateways(List.of(Gateway.pushOnly("g"))).join();
         server.operator
                 .putSensors(
@@ -89,10 +88,7 @@ class MqttRestartsTest {
         broker.close();
         broker.start();
         try (var _ = new RunningBridge(version5)) {
-            Files.move(
-                    folder.resolve("first/data"),
-                    Files.createDirectory(folder.resolve("second")).resolve("data"));
-            server = new OneServer(folder.resolve("second"), token);
+            server = new OneServer(folder.resolve("server"), token);
 
             assertThat(awaitReadings(SENSORS))
                     .allSatisfy((id, value) -> assertThat(id).isEqualTo("d" + value));

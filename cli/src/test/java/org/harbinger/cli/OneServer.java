@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.harbinger.client.HarbingerClient;
@@ -20,7 +21,7 @@ import org.harbinger.server.Origins;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
 
-/** A cluster of one in this process, with new credentials. It keeps its data in {@code folder/data}. */
+/** A cluster of one in this process, whose credentials are in {@code folder}, and whose data is in {@code folder/data}. */
 final class OneServer implements AutoCloseable {
     private final RealHost host;
     private final ApiServer api;
@@ -36,7 +37,9 @@ final class OneServer implements AutoCloseable {
 
     /** Opens the data of a cluster whose operator has {@code knownToken}, or creates one if that is null. */
     OneServer(Path folder, String knownToken) throws IOException {
-        ClusterFolder.create(folder);
+        if (!Files.exists(folder.resolve("ca.pem"))) {
+            ClusterFolder.create(folder);
+        }
         token = knownToken == null ? ClusterFolder.token(folder) : knownToken;
         host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
         IndexNode node = IndexNode.start(host, new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));

@@ -93,7 +93,6 @@ public final class FeedFollower {
 
     /** Fetches and saves one copy of {@code station_status}, and gives the time left until the next is due. */
     public Duration round() throws FeedException, InterruptedException {
-        long beganNanos = clock.monotonicNanos();
         FeedFile status = null;
         if (links == null) {
             FeedFile first = client.fetch(client.start());
@@ -101,6 +100,7 @@ public final class FeedFollower {
             status = links.status.equals(client.start()) ? first : null;
         }
         status = status == null ? client.fetch(links.status) : status;
+        long fetchedNanos = clock.monotonicNanos();
         long fetchedMillis = clock.wallMillis();
         statusTtl = Objects.requireNonNullElse(chosenTtl, status.ttl());
         Map<String, JsonNode> stations = status.stations(uploader::refuse);
@@ -116,7 +116,7 @@ public final class FeedFollower {
                 fetchedMillis,
                 uploader::refuse));
         hasWorked = true;
-        return statusTtl.minusNanos(clock.monotonicNanos() - beganNanos);
+        return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
     }
 
     /** {@code station_information} often has a ttl of a day, and a station should not wait that long. */

@@ -29,7 +29,7 @@ final class Subscription implements AutoCloseable {
     private static final int LONGEST_RETRY_SECONDS = 5;
     private static final long SESSION_SECONDS = TimeUnit.DAYS.toSeconds(7);
 
-    /** How many messages may be unacknowledged. MQTT 3.1.1 cannot ask for this, and Mosquitto then allows 20. */
+    /** How many messages may be unacknowledged. MQTT 3.1.1 cannot ask for this, and the broker then chooses. */
     private static final int WINDOW_MESSAGES = 20_000;
 
     /** What the broker does with messages while we cannot take them. */
