@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -44,7 +45,8 @@ class GbfsFeedTest {
     private final Map<String, String> files = new ConcurrentHashMap<>();
     private final List<String> fetched = new CopyOnWriteArrayList<>();
     private final List<String> warnings = new ArrayList<>();
-    private final HttpServer publisher = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final HttpServer publisher =
+            HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final OneServer server;
     private long feedSeconds = Instant.now().getEpochSecond() - 100;
 
@@ -71,7 +73,7 @@ class GbfsFeedTest {
         publishStations("station_status", 600, status(1, 7, true));
         FeedFollower follower = follower("gbfs.json");
 
-        assertThat(follower.round()).isBetween(Duration.ofSeconds(480), Duration.ofSeconds(600));
+        assertThat(follower.round()).isBetween(Duration.ofMinutes(8), Duration.ofMinutes(10));
         follower.round();
         assertThat(fetched).containsExactly("gbfs.json", "station_status", "station_information", "station_status");
         assertThat(state("p1").sensor())

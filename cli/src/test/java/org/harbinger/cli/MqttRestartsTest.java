@@ -3,15 +3,10 @@ package org.harbinger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,30 +14,21 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.gateway.ReplyFormat;
-import org.harbinger.gateway.TlsFiles;
-import org.harbinger.gateway.mqtt.Broker;
-import org.harbinger.gateway.mqtt.MessageFormat;
-import org.harbinger.gateway.mqtt.MessageReader;
-import org.harbinger.gateway.mqtt.MqttBridge;
-import org.harbinger.gateway.mqtt.TopicPattern;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.core.JsonPointer;
 
 /** A real broker, the bridge and a real server, each of which goes away in turn. */
 @Timeout(120)
 class MqttRestartsTest {
     private static final int SENSORS = 90;
 
-    private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
+    private final Uploader uploader = new Uploader(this::push, RealHost.CLOCK);
     private final Semaphore failedPushes = new Semaphore(0);
     private final Path folder;
     private final Mosquitto broker;
@@ -72,7 +58,7 @@ class MqttRestartsTest {
     @ValueSource(booleans = {true, false})
     void noMessageIsLostToARestartOfAnyOfThem(boolean version5) throws Exception {
         String token = server.token;
-        try (var _ = new RunningBridge(version5)) {
+        try (var _ = new RunningBridge(broker, version5, uploader)) {
             broker.close();
             broker.start();
             publishDated(0, 30);
@@ -87,26 +73,11 @@ class MqttRestartsTest {
         publishDated(60, SENSORS);
         broker.close();
         broker.start();
-        try (var _ = new RunningBridge(version5)) {
+        try (var _ = new RunningBridge(broker, version5, uploader)) {
             server = new OneServer(folder.resolve("server"), token);
 
             assertThat(awaitReadings(SENSORS))
                     .allSatisfy((id, value) -> assertThat(id).isEqualTo("d" + value));
-        }
-    }
-
-    @Test
-    void aMessageWithNoTimeCountsOnlyIfItWasJustPublished() throws Exception {
-        new RunningBridge(true).close();
-        broker.publish("docks/1", List.of("{\"id\": \"d1\", \"value\": 1}"));
-        broker.publish("docks/2", List.of("{\"id\": \"d2\", \"value\": 2}"), "--retain");
-
-        try (var _ = new RunningBridge(true)) {
-            assertThat(warnings.take()).startsWith("The message on docks/2 is retained and has no time");
-            broker.publish("docks/3", List.of("{damaged", "{\"id\": \"d3\", \"value\": 3}"));
-
-            assertThat(awaitReadings(1)).isEqualTo(Map.of("d3", 3));
-            assertThat(warnings.take()).isEqualTo("The message on docks/3 is neither a number nor valid JSON");
         }
     }
 
@@ -139,35 +110,5 @@ class MqttRestartsTest {
             return CompletableFuture.failedFuture(new Refusal(Refusal.Code.UNAVAILABLE, "no server answers"));
         }
         return running.client.pusher(running.token).push(readings);
-    }
-
-    private final class RunningBridge implements AutoCloseable {
-        private final MqttBridge bridge;
-        private final ExecutorService thread = Executors.newSingleThreadExecutor();
-
-        RunningBridge(boolean version5) throws IOException, InterruptedException {
-            MessageReader reader = new MessageReader(
-                    MessageFormat.JSON,
-                    List.of(new TopicPattern("docks/#")),
-                    JsonPointer.compile("/id"),
-                    id -> List.of(new MessageReader.Quantity(id, ReplyFormat.UNDECLARED)));
-            bridge = new MqttBridge(
-                    reader, new Uploader(MqttRestartsTest.this::push, RealHost.CLOCK, warnings::add), RealHost.CLOCK);
-            bridge.connect(
-                    new Broker(URI.create("mqtt://127.0.0.1:" + broker.port), "", "", TlsFiles.NONE, version5),
-                    "bridge",
-                    true);
-            thread.submit(() -> {
-                bridge.run();
-                return null;
-            });
-        }
-
-        @Override
-        public void close() {
-            thread.shutdownNow();
-            thread.close();
-            bridge.close();
-        }
     }
 }

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +37,7 @@ class FieldGatewayTest {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     private final List<PushedReading> pushed = new CopyOnWriteArrayList<>();
     private final AtomicInteger contacts = new AtomicInteger();
-    private final HttpServer dock = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final HttpServer dock = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     FieldGatewayTest() throws IOException {
         dock.createContext("/", exchange -> {
@@ -135,7 +136,10 @@ class FieldGatewayTest {
 
     private DeviceRadio radio(Map<String, Device> list, int coapPort) throws IOException {
         var settings = new DeviceRadio.Settings(
-                Duration.ofSeconds(30), new InetSocketAddress("127.0.0.1", coapPort), "secret", TlsFiles.NONE);
+                Duration.ofSeconds(30),
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), coapPort),
+                "secret",
+                TlsFiles.NONE);
         return new DeviceRadio(list, settings, pushed::add, loops, RealHost.CLOCK);
     }
 

@@ -34,7 +34,8 @@ record Disconnection(String text, boolean needsOperator) {
         }
         if (wasConnected) {
             return new Disconnection(
-                    detail + " If this keeps happening, another client may have the same --client-id.", false);
+                    "it ended (" + detail + "); if that keeps happening, another client may have the same --client-id",
+                    false);
         }
         if (causes.stream().anyMatch(SSLException.class::isInstance)) {
             return new Disconnection(
