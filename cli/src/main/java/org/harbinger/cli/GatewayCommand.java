@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +54,8 @@ final class GatewayCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "ID",
             arity = "0..1",
-            description = "The id that it is registered under. For a broker or a feed, the default is mqtt or gbfs.")
+            description =
+                    "The id that it is registered under. For a broker or a feed, one is made up if you give none.")
     @Nullable
     String id;
 
@@ -116,7 +118,13 @@ final class GatewayCommand implements Callable<Integer> {
             uploader.awaitCluster();
             bridge.connect(
                     broker,
-                    Objects.toString(mqtt.clientId, "harbinger-" + Objects.toString(id, "mqtt")),
+                    Objects.toString(
+                            mqtt.clientId,
+                            "harbinger-"
+                                    + idOr(
+                                            "mqtt",
+                                            mqtt.format + " " + mqtt.topics + " " + replies.valuePath + " "
+                                                    + reading.idPrefix + " " + devices)),
                     mqtt.format == MessageFormat.JSON && replies.timePath.isEmpty());
             announce(broker, uploader);
             bridge.run();
@@ -136,7 +144,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     private void followFeed(GbfsOptions gbfs, HarbingerClient client) throws IOException, InterruptedException {
         Uploader uploader = uploaderOf(client);
-        String gateway = Objects.toString(id, "gbfs");
+        String gateway = idOr("gbfs", gbfs.url.toString());
         String token = ClusterOptions.token();
         FeedFollower follower = new FeedFollower(
                 gbfs.client(sourceTrusted),
@@ -173,6 +181,11 @@ final class GatewayCommand implements Callable<Integer> {
             System.out.println("ready " + host.listen(relay.address, receiver).address());
             Thread.currentThread().join();
         }
+    }
+
+    /** Two gateways with one id would take each other's messages or stations, so a made-up id depends on what is followed. */
+    private String idOr(String prefix, String source) {
+        return id != null ? id : prefix + "-" + HexFormat.of().toHexDigits(source.hashCode());
     }
 
     private static Uploader uploaderOf(HarbingerClient client) {

@@ -1,8 +1,9 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.exceptions.ConnectionFailedException;
 import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3ConnAckException;
 import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
@@ -41,7 +42,8 @@ record Disconnection(String text, boolean needsOperator) {
             return new Disconnection(
                     "TLS failed (" + detail + "); check the port, and whether it needs --mqtt-cert", false);
         }
-        if (failure instanceof ConnectionFailedException) {
+        if (causes.stream()
+                .anyMatch(cause -> cause instanceof ConnectException || cause instanceof UnknownHostException)) {
             return new Disconnection(detail, false);
         }
         return new Disconnection(

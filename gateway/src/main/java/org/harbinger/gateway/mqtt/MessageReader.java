@@ -59,11 +59,14 @@ public final class MessageReader {
         Optional<TopicPattern> pattern = topics.stream()
                 .filter(topic -> topic.filter().matches(message.topic()))
                 .findFirst();
-        // A session keeps the subscriptions of earlier runs, and an empty message only clears a retained one.
-        if (pattern.isEmpty() || message.body().length == 0) {
-            return List.of();
+        if (message.body().length == 0) {
+            return List.of(); // It only clears a retained message.
         }
         try {
+            if (pattern.isEmpty()) {
+                throw new Unusable(
+                        "matches no --topic; the broker keeps each subscription that was ever made under this --client-id");
+            }
             if (message.body().length > MOST_BYTES) {
                 throw new Unusable("has over " + MOST_BYTES + " bytes");
             }

@@ -101,7 +101,47 @@ class MessageReaderTest {
                 .containsExactly("d7-bikes 7.0", "d7-free 13.0");
         assertThat(reader.read(message("an/old/subscription", "{'id': 'd7', 'bikes': 1}"), problems::add))
                 .isEmpty();
-        assertThat(problems).containsExactly("has no number or boolean at /ebikes (sensor d7-ebikes)");
+        assertThat(problems)
+                .hasSize(2)
+                .startsWith("has no number or boolean at /ebikes (sensor d7-ebikes)")
+                .last()
+                .asString()
+                .contains("matches no --topic");
+    }
+
+    /** An exception would end the flow of messages. */
+    @Test
+    void noMemberOfAnyTypeMakesItThrow() {
+        List<String> oddities =
+                List.of("null", "[]", "[[1]]", "{}", "''", "'x'", "true", "-1", "0.5", "1e999", "9".repeat(40));
+        for (MessageFormat format : MessageFormat.values()) {
+            String sound = switch (format) {
+                case CHIRPSTACK -> CHIRPSTACK;
+                case TTS -> TTS;
+                case JSON ->
+                    "{'id': 'a', 'level': 1, 'time': 1800000000, 'taken_at': 1800000000, 'age': 1, 'in_service': true}";
+            };
+            for (int at = sound.indexOf("': "); at >= 0; at = sound.indexOf("': ", at + 1)) {
+                for (String oddity : oddities) {
+                    String body = sound.substring(0, at) + "': " + oddity + ", 'was" + sound.substring(at);
+                    assertThat(read(format, "/level", "", body)).as(body).hasSizeLessThan(2);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'#', /docks/7",
+        "docks/#, docks",
+        "docks/+/state, docks//state",
+        "/{id}/, /7/",
+        "+/{id}/#, a/7/b/c",
+        "{id}/#, 7"
+    })
+    void aFilterMatchesWhatABrokerWouldSend(String filter, String topic) {
+        assertThat(new TopicPattern(filter).filter().matches(MqttTopic.of(topic)))
+                .isTrue();
     }
 
     @ParameterizedTest
