@@ -155,9 +155,11 @@ test("spells fields, filters and estimates as the API does", async (context) => 
   ]);
   await client.search({ kind: "k", fields: ["id", "name"], rejected: "count", where: { "step free": "a&b" } });
   await client.estimate("a/b", { gte: 5 });
+  await client.sensor("a/b");
   assert.deepEqual(urls, [
     "/v1/search?kind=k&fields=id%2Cname&rejected=count&where.step+free=a%26b",
     "/v1/sensors/a%2Fb/estimate?gte=5",
+    "/v1/sensors/a%2Fb",
   ]);
 });
 

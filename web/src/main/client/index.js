@@ -78,9 +78,16 @@ export class HarbingerClient {
    * @returns {Promise<Estimate>}
    */
   async estimate(id, range = {}) {
-    // However they are encoded, `fetch` takes these for steps along the path.
-    if (id === "." || id === "..") throw new HarbingerError(400, `fetch cannot ask for the id "${id}"`, "id");
-    return this.#read(`/v1/sensors/${encodeURIComponent(id)}/estimate?${parameters(Object.entries(range))}`, 0);
+    return this.#read(`${sensorPath(id)}/estimate?${parameters(Object.entries(range))}`, 0);
+  }
+
+  /**
+   * How one sensor is registered.
+   * @param {string} id
+   * @returns {Promise<import("./types.js").Sensor>}
+   */
+  async sensor(id) {
+    return this.#read(sensorPath(id), 0);
   }
 
   /** @returns {Promise<Kind[]>} */
@@ -130,4 +137,11 @@ function requireRows({ mode, cursor, rejected }, body) {
   const onePage = mode !== "count" && cursor === undefined && !body.next;
   if (onePage && body.complete && rows < in_scope) throw new TypeError(`it counts ${in_scope} rows, and has ${rows}`);
   return body;
+}
+
+/** @param {string} id */
+function sensorPath(id) {
+  // However they are encoded, `fetch` takes these for steps along the path.
+  if (id === "." || id === "..") throw new HarbingerError(400, `fetch cannot ask for the id "${id}"`, "id");
+  return `/v1/sensors/${encodeURIComponent(id)}`;
 }

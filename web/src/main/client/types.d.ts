@@ -88,6 +88,24 @@ export interface Estimate {
   doubt: "out-of-service" | "no-evidence" | "silent" | "stuck" | "old-evidence" | null;
 }
 
+/** The registration in `GET /v1/sensors/{id}`. */
+export interface Sensor {
+  id: string;
+  kind: string;
+  gateway: string;
+  lat: number;
+  lon: number;
+  name: string;
+  capacity: number;
+  reads_per_hour: number;
+  paused: boolean;
+  out_of_service: boolean;
+  reports: boolean;
+  attributes: Record<string, string>;
+  /** Only if it shares a battery with other sensors. */
+  device?: string;
+}
+
 export interface Kind {
   name: string;
   unit: string;

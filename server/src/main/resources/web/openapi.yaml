@@ -779,6 +779,7 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
         attributes: {$ref: "#/components/schemas/Attributes", description: "Replace all that it has"}
         attribute_changes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
         same_sensor: {type: boolean, description: "Refuse it if the id belongs to a sensor over 1 km away or of another kind"}
@@ -794,6 +795,7 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
         name: {type: string}
         attributes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
     SensorState:
@@ -811,6 +813,7 @@ components:
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
         reports: {type: boolean, description: "It can be armed to report a crossing"}
+        device: {type: string, description: "Only if it shares a battery with other sensors"}
         attributes: {$ref: "#/components/schemas/Attributes"}
         version: {type: integer}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param outOfService whether it is left alone and matches nothing
  * @param reports whether it can be armed, to report when its value crosses an edge
  * @param attributes short texts that searches can return and filter by, within the limits of {@link Attributes}
+ * @param device names the battery that it shares with other sensors, whose budgets may add up to 30 at most; empty if it shares none
  */
 public record Sensor(
         String id,
@@ -27,7 +28,8 @@ public record Sensor(
         boolean paused,
         boolean outOfService,
         boolean reports,
-        Map<String, String> attributes)
+        Map<String, String> attributes,
+        String device)
         implements SensorWrite {
     public static final int MAX_READS_PER_HOUR = 30;
 
@@ -44,6 +46,29 @@ public record Sensor(
         Refusal.require(
                 readsPerHour >= 0 && readsPerHour <= MAX_READS_PER_HOUR, "reads_per_hour", "must be from 0 to 30");
         attributes = attributes == null ? Attributes.NONE : Attributes.of(attributes); // Older backups have none.
+        device = device == null ? "" : device;
+        if (!device.isEmpty()) {
+            Names.requireId("device", device);
+            // An arm that cannot be cancelled would go on spending a share that has been given to another sensor.
+            Refusal.require(!reports, "reports", "must be off for a sensor with a device");
+        }
+    }
+
+    /** A sensor that has its battery to itself. */
+    public Sensor(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            String name,
+            int capacity,
+            int readsPerHour,
+            boolean paused,
+            boolean outOfService,
+            boolean reports,
+            Map<String, String> attributes) {
+        this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, reports, attributes, "");
     }
 
     /** A sensor that is in service and cannot be armed. */
@@ -72,12 +97,54 @@ public record Sensor(
      */
     public Sensor withReports(boolean canReport) {
         return new Sensor(
-                id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, canReport, attributes);
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                canReport,
+                attributes,
+                device);
     }
 
     public Sensor withAttributes(Map<String, String> texts) {
         return new Sensor(
-                id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, reports, texts);
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                reports,
+                texts,
+                device);
+    }
+
+    /** Makes it one of a device's sensors, with {@code share} of that device's 30 reads an hour. */
+    public Sensor withDevice(String sharedDevice, int share) {
+        return new Sensor(
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                share,
+                paused,
+                outOfService,
+                reports,
+                attributes,
+                sharedDevice);
     }
 
     @Override

@@ -28,10 +28,45 @@ public record SensorDraft(
         @Nullable Boolean reports,
         @Nullable Map<String, String> attributes,
         @Nullable Map<String, String> attributeChanges,
-        @Nullable Boolean sameSensor)
+        @Nullable Boolean sameSensor,
+        @Nullable String device)
         implements SensorWrite {
     /** A sensor that is relocated usually stays in its neighbourhood. */
     private static final double FURTHEST_MOVE_METERS = 1_000;
+
+    /** A draft that says nothing of a shared device. */
+    public SensorDraft(
+            String id,
+            String kind,
+            String gateway,
+            double lat,
+            double lon,
+            @Nullable String name,
+            @Nullable Integer capacity,
+            @Nullable Integer readsPerHour,
+            @Nullable Boolean paused,
+            @Nullable Boolean outOfService,
+            @Nullable Boolean reports,
+            @Nullable Map<String, String> attributes,
+            @Nullable Map<String, String> attributeChanges,
+            @Nullable Boolean sameSensor) {
+        this(
+                id,
+                kind,
+                gateway,
+                lat,
+                lon,
+                name,
+                capacity,
+                readsPerHour,
+                paused,
+                outOfService,
+                reports,
+                attributes,
+                attributeChanges,
+                sameSensor,
+                null);
+    }
 
     /** A draft that says nothing of service, reports or attributes. */
     public SensorDraft(
@@ -109,7 +144,8 @@ public record SensorDraft(
                 requireNonNullElse(outOfService, base.outOfService()),
                 requireNonNullElse(reports, base.reports()),
                 Attributes.of(requireNonNullElse(attributes, base.attributes()))
-                        .with(requireNonNullElse(attributeChanges, Attributes.NONE)));
+                        .with(requireNonNullElse(attributeChanges, Attributes.NONE)),
+                requireNonNullElse(device, base.device()));
     }
 
     /** Whether a registered sensor is of this kind and within a kilometre. Ids from two files may well coincide. */

@@ -10,6 +10,10 @@ public sealed interface SensorWrite permits Sensor, SensorDraft {
 
     String gateway();
 
+    /** Empty for none. Null in a draft that keeps the registered one. */
+    @Nullable
+    String device();
+
     /** Whether it sets a budget of no contacts at all. */
     boolean forbidsContact();
 

@@ -62,6 +62,13 @@ final class SensorsCommand {
                             description = "Its budget. With 0 it is never contacted.")
                     @Nullable
                     Integer readsPerHour,
+            @Option(
+                            names = "--device",
+                            paramLabel = "NAME",
+                            description =
+                                    "The battery that it shares with other sensors. Their budgets may add up to 30.")
+                    @Nullable
+                    String device,
             @Option(names = "--lat", required = true, paramLabel = "DEGREES") Double lat,
             @Option(names = "--lon", required = true, paramLabel = "DEGREES") Double lon,
             @Option(names = "--name", paramLabel = "TEXT") @Nullable String name,
@@ -96,7 +103,8 @@ final class SensorsCommand {
                         reports,
                         null,
                         attributes,
-                        null)
+                        null,
+                        device)
                 .checked();
         report(cluster.call("PUT", pathOf(id), sensor));
     }

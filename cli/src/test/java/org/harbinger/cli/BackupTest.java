@@ -27,7 +27,8 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(120)
 class BackupTest {
     private static final List<Sensor> SENSORS = IntStream.range(0, 50)
-            .mapToObj(n -> new Sensor("é/" + n, n % 2 == 0 ? "noise" : "bike-dock", "g", n, -n, "\"" + n, n, 12, false))
+            .mapToObj(n -> new Sensor("é/" + n, n % 2 == 0 ? "noise" : "bike-dock", "g", n, -n, "\"" + n, n, 12, false)
+                    .withDevice(n == 0 ? "post" : "", 12))
             .toList();
     private static final SensorState.LastReading READING =
             new SensorState.LastReading(1, 7, Instant.parse("2026-01-01T00:00:00Z"));

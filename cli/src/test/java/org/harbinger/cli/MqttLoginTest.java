@@ -45,8 +45,9 @@ class MqttLoginTest {
 
     private Launched bridge(OneServer server, String address, String password) throws IOException {
         String arguments =
-                "gateway --format tts --mqtt mqtts://%s --mqtt-user rivers@ttn --source-trust %2$s/broker.pem"
-                        + " --mqtt-cert %2$s/bridge.pem --mqtt-key %2$s/old-form.key";
+                ("gateway --format tts --mqtt mqtts://%s --mqtt-user rivers@ttn --source-trust %2$s/broker.pem"
+                                + " --mqtt-cert %2$s/bridge.pem --mqtt-key %2$s/old-form.key")
+                        .formatted(address, folder);
         return new Launched(
                 Map.of(
                         "HARBINGER_URL",
@@ -55,7 +56,7 @@ class MqttLoginTest {
                         server.token,
                         "HARBINGER_MQTT_PASSWORD",
                         password),
-                arguments.formatted(address, folder).split(" "));
+                arguments.split(" "));
     }
 
     private void run(String command) throws IOException {

@@ -3,6 +3,7 @@ package org.harbinger.transfer;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -22,7 +23,8 @@ final class Drafts {
             Column.READS_PER_HOUR,
             Column.PAUSED,
             Column.OUT_OF_SERVICE,
-            Column.REPORTS);
+            Column.REPORTS,
+            Column.DEVICE);
 
     private Drafts() {}
 
@@ -58,8 +60,16 @@ final class Drafts {
                         Numbers.flag(Column.REPORTS.key(), row.text(Column.REPORTS)),
                         null,
                         attributes,
-                        options.allowReplace() ? null : true)
+                        options.allowReplace() ? null : true,
+                        deviceOf(row))
                 .checked();
+    }
+
+    /** A blank keeps the registered device. So does a column named device that the operator has made the id. */
+    private static @Nullable String deviceOf(Row row) {
+        boolean isId =
+                Objects.equals(row.layout().nameOf(Column.DEVICE), row.layout().nameOf(Column.ID));
+        return isId || row.text(Column.DEVICE).isEmpty() ? null : row.text(Column.DEVICE);
     }
 
     /** Refuses a word that stands for a missing id, such as NULL, unless it is {@code allowed}. */
@@ -80,6 +90,7 @@ final class Drafts {
         Map<Column, Object> fields = Map.of(
                 Column.NAME, sensor.name(),
                 Column.GATEWAY, sensor.gateway(),
+                Column.DEVICE, sensor.device(),
                 Column.LAT,
                         BigDecimal.valueOf(sensor.lat()).stripTrailingZeros().toPlainString(),
                 Column.LON,
@@ -87,7 +98,8 @@ final class Drafts {
                 Column.CAPACITY, sensor.capacity(),
                 Column.READS_PER_HOUR, sensor.readsPerHour());
         fields.forEach((column, had) -> {
-            boolean keptIfBlank = had instanceof Integer && row.text(column).isEmpty();
+            boolean keptIfBlank = (had instanceof Integer || column == Column.DEVICE)
+                    && row.text(column).isEmpty();
             if (layout.positions().getOrDefault(column, List.of()).contains(last) && !keptIfBlank) {
                 requireUncut(row.text(column), had.toString());
             }
@@ -127,7 +139,8 @@ final class Drafts {
                 draft.reports(),
                 draft.attributes(),
                 draft.attributeChanges(),
-                draft.sameSensor());
+                draft.sameSensor(),
+                draft.device());
     }
 
     private static String textOr(Row row, Column column, @Nullable String fallback) {

@@ -62,7 +62,7 @@ public final class Export {
         return switch (format) {
             // Without the byte-order mark, Excel takes UTF-8 for a Windows code page.
             case CSV ->
-                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes\r\n";
+                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes,device\r\n";
             case JSONL -> "";
             case GEOJSON -> "{\"type\":\"FeatureCollection\",\"features\":[";
             case GBFS ->
@@ -101,7 +101,8 @@ public final class Export {
                 Boolean.toString(sensor.reports()),
                 sensor.attributes().isEmpty()
                         ? ""
-                        : CellText.guard(Json.MAPPER.writeValueAsString(sensor.attributes())));
+                        : CellText.guard(Json.MAPPER.writeValueAsString(sensor.attributes())),
+                CellText.guard(sensor.device()));
     }
 
     private static ObjectNode feature(Sensor sensor) {

@@ -42,6 +42,9 @@ final class Gbfs {
                 .put("_out_of_service", sensor.outOfService())
                 .put("_reports", sensor.reports());
         station.putPOJO("_attributes", sensor.attributes());
+        if (!sensor.device().isEmpty()) {
+            station.put("_device", sensor.device());
+        }
         if (!stationId.equals(sensor.id())) {
             station.put(OWN_ID, sensor.id());
         }

@@ -53,10 +53,14 @@ class RoundTripTest {
                         + ",bike-dock,g,1.0,2.0,'; a,0,30,false,false,false,\r\n")
                 .toList();
         Desk desk = new Desk(folder);
-        ImportReport report = desk.load(desk.export(Export.Format.CSV) + String.join("", rows));
+        String header =
+                "\uFEFFid,kind,gateway,lat,lon,name,capacity,reads_per_hour,paused,out_of_service,reports,attributes\r\n";
+        ImportReport report = desk.load(header + String.join("", rows));
         assertThat(desk.registry.sensors).as(report.summary()).containsOnlyKeys(ids);
         assertThat(desk.registry.sensors.values()).map(Sensor::name).containsOnly("'; a");
-        assertThat(desk.export(Export.Format.CSV)).contains(rows);
+        assertThat(desk.export(Export.Format.CSV))
+                .as("with a blank device")
+                .contains(rows.stream().map(row -> row.replace("\r", ",\r")).toList());
     }
 
     @ParameterizedTest
@@ -107,6 +111,19 @@ class RoundTripTest {
         from.register(new Sensor("a", "bike-dock", "g", 1, 2, "1,2,3,4,5,6,7\n1,2,3,4,5,6", 0, 30, false));
         Desk to = new Desk(folder);
         to.load(from.export(Export.Format.CSV));
+        assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSharedDeviceComesBack(Export.Format format, @TempDir Path folder) throws IOException {
+        Desk from = new Desk(folder);
+        from.register(
+                Sensor.of("a", "bike-dock", "g", 1, 2).withAttributes(Map.of("device", "SDS011")),
+                Sensor.of("b", "bike-dock", "g", 1, 2).withDevice("007", 10),
+                Sensor.of("c", "bike-dock", "g", 1, 2).withDevice("=post 7", 20));
+        Desk to = new Desk(folder);
+        to.load(from.export(format));
         assertThat(to.registry.sensors).isEqualTo(from.registry.sensors);
     }
 

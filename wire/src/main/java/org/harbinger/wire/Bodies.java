@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Bodies {
     private static final List<String> SENSOR_FIELDS = List.of(
-            ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports attributes attribute_changes same_sensor"
+            ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports device attributes attribute_changes same_sensor"
                             + " version reading reads_left budget_pending misses stuck answered_out_of_service model_version model model_outdated liabilities moved_at small_moves")
                     .split(" "));
 
@@ -36,7 +36,8 @@ public final class Bodies {
                         fields.optionalFlag("reports"),
                         fields.optionalTexts("attributes"),
                         fields.optionalTexts("attribute_changes"),
-                        fields.optionalFlag("same_sensor"))
+                        fields.optionalFlag("same_sensor"),
+                        fields.has("device") ? fields.id("device") : null)
                 .checked();
     }
 

@@ -1,6 +1,8 @@
 package org.harbinger.wire;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayOutputStream;
+import org.harbinger.api.Sensor;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -21,6 +23,7 @@ public final class Json {
                     .build())
             .propertyNamingStrategy(new ShortUnits())
             .enumNamingStrategy(EnumNamingStrategies.KEBAB_CASE)
+            .addMixIn(Sensor.class, RareMembers.class)
             .build();
 
     private Json() {}
@@ -33,6 +36,13 @@ public final class Json {
             out.write('\n');
         }
         return out.toByteArray();
+    }
+
+    /** Few sensors share a device, so the others do not mention one. */
+    private interface RareMembers {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        @SuppressWarnings("UnusedMethod") // Jackson reads its annotation.
+        String device();
     }
 
     private static final class ShortUnits extends PropertyNamingStrategies.SnakeCaseStrategy {

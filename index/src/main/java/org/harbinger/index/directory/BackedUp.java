@@ -71,6 +71,19 @@ public record BackedUp(
                 : new BackedUp(sensor, null, 0, false, ByteString.EMPTY, false, liabilities, stay);
     }
 
+    /** The same, never to be contacted. */
+    BackedUp withoutShare() {
+        return new BackedUp(
+                sensor.withDevice(sensor.device(), 0),
+                reading,
+                misses,
+                answeredOutOfService,
+                model,
+                modelOutdated,
+                liabilities,
+                stay);
+    }
+
     /** Whether its model holds for the sensor as that is registered now. */
     boolean modelFits(Sensor now) {
         return now.kind().equals(sensor.kind())

@@ -72,11 +72,17 @@ public final class Directory implements Registry {
         Handover handover = new Handover(partitions, shards, map, clock);
         this.resolver = new Resolver(partitions, shards, handover);
         this.mapWriter = new MapWriter(map, new Tickets(host.clock(), rpc, replicas, map));
-        this.sensors = new SensorWriter(partitions, resolver, handover, mapWriter, host.background());
+        this.sensors = new SensorWriter(
+                partitions,
+                resolver,
+                handover,
+                new ShareClaims(host, partitions, resolver),
+                mapWriter,
+                host.background());
         this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
         this.pushes = new PushWriter(host, partitions, shards, handover, map, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, map);
-        new IntentSweeper(host, replicas, map, handover).start();
+        new IntentSweeper(host, replicas, map, handover, new ShareSweeper(host, map, partitions, resolver)).start();
     }
 
     @Override
@@ -397,7 +403,7 @@ public final class Directory implements Registry {
     }
 
     private void check(SensorWrite sensor, Topology topology) {
-        if (sensor.forbidsContact()) {
+        if (sensor.forbidsContact() || !Objects.toString(sensor.device(), "").isEmpty()) {
             versions.require(ClusterVersion.PUSHED_READINGS);
         }
         topology.requireKind(sensor.kind());

@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import com.google.protobuf.Parser;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,10 @@ import org.harbinger.index.directory.wire.DirectoryResult;
 import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
+import org.harbinger.index.directory.wire.Share;
+import org.harbinger.index.directory.wire.ShareCommand;
+import org.harbinger.index.directory.wire.ShareResult;
+import org.harbinger.index.directory.wire.ShareVerdict;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Topology;
@@ -85,6 +90,27 @@ final class DirectoryCalls {
                 patience);
     }
 
+    /** Commits {@code step} for each share, in its device's partition. Each try states the epoch of the map by which it found that. */
+    CompletableFuture<List<ShareVerdict>> commitShares(ShareCommand.Step step, List<Share> shares, Patience patience) {
+        return scatter(
+                shares,
+                Share::getDevice,
+                patience,
+                (partition, batch) -> submit(
+                        partition,
+                        ShareCommand.newBuilder()
+                                .setStep(step)
+                                .setEpoch(map.topology().epoch())
+                                .addAllShares(batch)
+                                .build()));
+    }
+
+    CompletableFuture<?> commitEverywhere(ShareCommand command, Patience patience) {
+        return Futures.gather(
+                map.topology().directoryGroups(),
+                group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)));
+    }
+
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
         DirectoryCommand command = DirectoryMachine.fenceCommand(fence);
@@ -106,12 +132,21 @@ final class DirectoryCalls {
     }
 
     private CompletableFuture<List<Boolean>> submit(int partition, DirectoryCommand command) {
+        return submit(partition, command, DirectoryResult.parser()).thenApply(DirectoryResult::getAppliedList);
+    }
+
+    private CompletableFuture<List<ShareVerdict>> submit(int partition, ShareCommand command) {
+        return submit(
+                        partition,
+                        DirectoryCommand.newBuilder().setShares(command).build(),
+                        ShareResult.parser())
+                .thenApply(ShareResult::getVerdictsList);
+    }
+
+    private <R> CompletableFuture<R> submit(int partition, DirectoryCommand command, Parser<R> parser) {
         GroupEntry group = groupOf(partition);
         return replicas.submit(group.getId(), group.getMembersList(), command.toByteString(), TIMEOUT)
-                .thenApplyAsync(
-                        result ->
-                                Futures.parse(DirectoryResult.parser(), result).getAppliedList(),
-                        background);
+                .thenApplyAsync(result -> Futures.parse(parser, result), background);
     }
 
     private CompletableFuture<List<Row>> read(int partition, DirectoryRead read) {

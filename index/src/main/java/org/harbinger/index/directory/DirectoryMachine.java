@@ -6,9 +6,12 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.ExtensionRegistryLite;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.DirectoryCommand;
@@ -17,6 +20,7 @@ import org.harbinger.index.directory.wire.DirectoryResult;
 import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Rows;
+import org.harbinger.index.directory.wire.StoredShares;
 
 /**
  * One partition of the id directory. A row moves only like this, and each step names the epoch that it expects:
@@ -34,6 +38,7 @@ public final class DirectoryMachine implements StateMachine {
 
     private DirectoryTable table = new DirectoryTable();
     private UnknownIds unknown = new UnknownIds();
+    private ShareTable shares = new ShareTable();
     private final Map<String, KindFence> fences = new TreeMap<>();
     private volatile long heapBytes;
 
@@ -58,6 +63,13 @@ public final class DirectoryMachine implements StateMachine {
     @Override
     public ByteString apply(long index, ByteString bytes) {
         DirectoryCommand command = Futures.parse(DirectoryCommand.parser(), bytes);
+        ByteString result =
+                command.hasShares() ? shares.apply(command.getShares()).toByteString() : applyToRows(command);
+        heapBytes = table.heapBytes() + shares.heapBytes();
+        return result;
+    }
+
+    private ByteString applyToRows(DirectoryCommand command) {
         DirectoryResult.Builder result = DirectoryResult.newBuilder();
         for (Row asked : command.getRowsList()) {
             Row row = rowOf(asked.getId());
@@ -72,7 +84,6 @@ public final class DirectoryMachine implements StateMachine {
                             throw new IllegalStateException("a directory command from a later version of Harbinger");
                     });
         }
-        heapBytes = table.heapBytes();
         return result.build().toByteString();
     }
 
@@ -81,11 +92,15 @@ public final class DirectoryMachine implements StateMachine {
         DirectoryTable.View rows = table.copy();
         List<KindFence> fenced = List.copyOf(fences.values());
         List<Row> unknownRows = unknown.rows();
+        Supplier<Stream<StoredShares>> stored = shares.snapshot();
         return out -> {
             out.write(FORMAT);
             CodedOutputStream coded = CodedOutputStream.newInstance(out);
             for (KindFence fence : fenced) {
                 coded.writeMessageNoTag(Row.newBuilder().setFence(fence).build());
+            }
+            for (Iterator<StoredShares> parts = stored.get().iterator(); parts.hasNext(); ) {
+                coded.writeMessageNoTag(Row.newBuilder().setShares(parts.next()).build());
             }
             for (Row row : unknownRows) {
                 coded.writeMessageNoTag(row);
@@ -104,12 +119,15 @@ public final class DirectoryMachine implements StateMachine {
         }
         table = new DirectoryTable();
         unknown = new UnknownIds();
+        shares = new ShareTable();
         fences.clear();
         CodedInputStream coded = CodedInputStream.newInstance(in);
         while (!coded.isAtEnd()) {
             Row row = coded.readMessage(Row.parser(), ExtensionRegistryLite.getEmptyRegistry());
             if (row.hasFence()) {
                 fences.put(row.getFence().getKind(), row.getFence());
+            } else if (row.hasShares()) {
+                shares.restore(row.getShares());
             } else if (row.getUnknown()) {
                 unknown.restore(row);
             } else {
@@ -117,7 +135,7 @@ public final class DirectoryMachine implements StateMachine {
             }
         }
         table.indexAll();
-        heapBytes = table.heapBytes();
+        heapBytes = table.heapBytes() + shares.heapBytes();
     }
 
     Rows read(DirectoryRead read) {
@@ -129,6 +147,10 @@ public final class DirectoryMachine implements StateMachine {
             rows.addRows(all.row(number));
         }
         return rows.build();
+    }
+
+    ShareTable shares() {
+        return shares;
     }
 
     List<Row> unfinished() {

@@ -20,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finishes, in the partitions that this server leads, the intents whose writers died or gave up. Without it a sensor
- * could stay frozen until someone next asked for its id. An intent counts as abandoned when two sweeps find it.
+ * could stay frozen until someone next asked for its id. An intent counts as abandoned when two sweeps find it. Each sweep also
+ * gives the {@link ShareSweeper} its turn.
  */
 final class IntentSweeper {
     private static final Logger LOG = LoggerFactory.getLogger(IntentSweeper.class);
@@ -39,8 +40,10 @@ final class IntentSweeper {
     private final Replicas replicas;
     private final MapCache map;
     private final Handover handover;
+    private final ShareSweeper shares;
 
-    IntentSweeper(Host host, Replicas replicas, MapCache map, Handover handover) {
+    IntentSweeper(Host host, Replicas replicas, MapCache map, Handover handover, ShareSweeper shares) {
+        this.shares = shares;
         this.host = host;
         this.replicas = replicas;
         this.map = map;
@@ -57,7 +60,7 @@ final class IntentSweeper {
                         replicas.groups().stream()
                                 .filter(IntentSweeper::leadsPartition)
                                 .toList(),
-                        IntentSweeper::unfinished))
+                        this::visit))
                 .thenComposeAsync(rows -> finish(rows, seenBefore), host.background())
                 .whenComplete((seen, failure) -> {
                     if (failure != null) {
@@ -97,7 +100,13 @@ final class IntentSweeper {
         return group.isLeading() && group.machine() instanceof DirectoryMachine;
     }
 
-    private static CompletableFuture<List<Row>> unfinished(Group group) {
-        return CompletableFuture.supplyAsync(() -> ((DirectoryMachine) group.machine()).unfinished(), group.loop());
+    /** Gives the partition's unfinished intents. */
+    private CompletableFuture<List<Row>> visit(Group group) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    shares.takeUp(group);
+                    return ((DirectoryMachine) group.machine()).unfinished();
+                },
+                group.loop());
     }
 }

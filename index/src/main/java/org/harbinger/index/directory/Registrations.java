@@ -39,6 +39,7 @@ final class Registrations {
                         .setPaused(sensor.paused())
                         .setOutOfService(sensor.outOfService())
                         .setReports(sensor.reports())
+                        .setDevice(sensor.device())
                         .setAttributes(UnsafeByteOperations.unsafeWrap(
                                 Attributes.of(sensor.attributes()).packed())))
                 .build();
@@ -73,7 +74,8 @@ final class Registrations {
                         held.getPaused(),
                         held.getOutOfService(),
                         held.getReports(),
-                        Attributes.ofPacked(held.getAttributes().toByteArray())),
+                        Attributes.ofPacked(held.getAttributes().toByteArray()),
+                        held.getDevice()),
                 held.getVersion(),
                 state.hasReading() ? new Reading(last.getValue(), last.getSeq(), last.getTakenAtMs()) : null,
                 detail.getReadsAvailable(),

@@ -3,6 +3,7 @@ package org.harbinger.index.directory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
@@ -38,6 +40,8 @@ import org.harbinger.index.map.Tickets.Admission;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.map.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Registers, changes and removes sensors: reads each row, records the write on the condition that no other has been
@@ -45,11 +49,13 @@ import org.jspecify.annotations.Nullable;
  * the other write has a later ticket: see {@link WriteOrder}.
  */
 final class SensorWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(SensorWriter.class);
     private static final String CONTENDED = "others keep changing the same sensor";
 
     private final DirectoryCalls directory;
     private final Resolver resolver;
     private final Handover handover;
+    private final ShareClaims shares;
     private final MapCache map;
     private final Tickets tickets;
     private final Executor background;
@@ -153,12 +159,18 @@ final class SensorWriter {
     }
 
     SensorWriter(
-            DirectoryCalls directory, Resolver resolver, Handover handover, MapWriter writer, Executor background) {
+            DirectoryCalls directory,
+            Resolver resolver,
+            Handover handover,
+            ShareClaims shares,
+            MapWriter writer,
+            Executor background) {
         this.background = background;
         this.map = writer.map();
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
+        this.shares = shares;
         this.tickets = writer.tickets();
     }
 
@@ -192,8 +204,33 @@ final class SensorWriter {
                 }));
     }
 
-    /** Saves those of a backup's sensors that are not registered, and that no later write has removed. */
+    /**
+     * Saves those of a backup's sensors that are not registered, and that no later write has removed. One whose share of its device
+     * has gone to others since the backup comes back without a budget, so that it does not stop the restore.
+     */
     CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
+        return restoreAsTheyAre(sensors, seqFloor, patience).thenCompose(outcomes -> {
+            List<BackedUp> crowdedOut = IntStream.range(0, sensors.size())
+                    .filter(i -> isRefusedFor(ShareClaims.PARAMETER, outcomes.get(i)))
+                    .mapToObj(i -> sensors.get(i).withoutShare())
+                    .toList();
+            if (crowdedOut.isEmpty()) {
+                return CompletableFuture.completedFuture(outcomes);
+            }
+            crowdedOut.forEach(one -> LOG.warn(
+                    "Restoring sensor {} with reads_per_hour 0, since its device has no room",
+                    one.sensor().id()));
+            return restoreAsTheyAre(crowdedOut, seqFloor, patience).thenApply(again -> {
+                Iterator<Outcome> next = again.iterator();
+                return outcomes.stream()
+                        .map(first -> isRefusedFor(ShareClaims.PARAMETER, first) ? next.next() : first)
+                        .toList();
+            });
+        });
+    }
+
+    private CompletableFuture<List<Outcome>> restoreAsTheyAre(
+            List<BackedUp> sensors, long seqFloor, Patience patience) {
         Call call = new Call(patience);
         return patience.untilAll(
                         sensors,
@@ -210,20 +247,22 @@ final class SensorWriter {
                                                 .toList(),
                                         call)))
                 .thenApply(outcomes -> outcomes.stream()
-                        .map(outcome -> isOvertaken(outcome) ? Outcome.of(new Saved(Change.UNCHANGED, 0)) : outcome)
+                        .map(outcome -> isRefusedFor(Ticket.HEADER, outcome)
+                                ? Outcome.of(new Saved(Change.UNCHANGED, 0))
+                                : outcome)
                         .toList());
     }
 
-    private static boolean isOvertaken(Outcome outcome) {
-        return outcome.refusal() != null
-                && Ticket.HEADER.equals(outcome.refusal().parameter());
+    private static boolean isRefusedFor(String parameter, Outcome outcome) {
+        return outcome.refusal() != null && parameter.equals(outcome.refusal().parameter());
     }
 
     /** What {@link #put} would do. */
     CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, Patience patience) {
         return resolve(sensors, patience)
-                .thenApply(found ->
-                        plans(sensors, found).stream().map(Plan::outcome).toList());
+                .thenCompose(found ->
+                        patience.retry(() -> withShares(found, plans(sensors, found), map.topology(), patience, null)))
+                .thenApply(plans -> plans.stream().map(Plan::outcome).toList());
     }
 
     /** Removes a sensor, and says whether it was registered at some time during the call. */
@@ -268,15 +307,51 @@ final class SensorWriter {
         Topology topology = admission.topology();
         Patience patience = call.patience;
         patience.arrival().requireToken(topology.operatorTokenHash());
-        List<Row> writes = new ArrayList<>();
-        List<Outcome> outcomes = new ArrayList<>();
+        List<Plan> judged = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
             Plan plan = call.judge(plans.get(i).in(topology), found.get(i), admission)
                     .leaving(found.get(i).sensor(), topology);
-            outcomes.add(plan.outcomeIn(topology));
             if (plan.intent != null) {
                 plan.room.require(topology, found.get(i).row().getId(), plan.intent.getTarget());
             }
+            judged.add(plan);
+        }
+        return withShares(found, judged, topology, patience, call)
+                .thenCompose(granted -> write(found, granted, admission, call));
+    }
+
+    /** The same plans, but a refusal for each whose device has no room for it. {@code call} is null for a dry run. */
+    private CompletableFuture<List<Plan>> withShares(
+            List<Found> found, List<Plan> plans, Topology topology, Patience patience, @Nullable Call call) {
+        Stream<ShareClaims.Write> writes = IntStream.range(0, plans.size())
+                .boxed()
+                .flatMap(i -> Stream.ofNullable(plans.get(i).intent)
+                        .map(intent -> new ShareClaims.Write(
+                                found.get(i),
+                                intent.getSensor(),
+                                leapt(found.get(i).row().getEpoch(), topology) + 1)));
+        return shares.claim(writes, call == null, topology, patience)
+                .thenApply(refusals -> IntStream.range(0, plans.size())
+                        .mapToObj(i -> {
+                            Row row = found.get(i).row();
+                            Refusal refusal = refusals.get(row.getId());
+                            if (refusal != null && call != null && call.mayHaveSaved(plans.get(i), row)) {
+                                throw refusal.inDoubt();
+                            }
+                            return refusal == null ? plans.get(i) : Plan.refused(refusal);
+                        })
+                        .toList());
+    }
+
+    private CompletableFuture<List<Optional<Outcome>>> write(
+            List<Found> found, List<Plan> plans, Admission admission, Call call) {
+        Topology topology = admission.topology();
+        Patience patience = call.patience;
+        List<Row> writes = new ArrayList<>();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (int i = 0; i < found.size(); i++) {
+            Plan plan = plans.get(i);
+            outcomes.add(plan.outcomeIn(topology));
             if (plan.isTaken()) {
                 Row.Builder row = found.get(i).row().toBuilder();
                 row.setKeepsLastWrite(admission.order().keepsTicketOf(admission.counted(row.getLastWrite())));

@@ -48,6 +48,7 @@ record SensorRows(
                 .setPaused(table.has(slot, SensorTable.MARKED_PAUSED))
                 .setOutOfService(table.has(slot, SensorTable.MARKED_OUT))
                 .setReports(table.has(slot, SensorTable.REPORTS))
+                .setDevice(table.device(slot))
                 .setAttributes(
                         UnsafeByteOperations.unsafeWrap(table.attributes(slot).packed()));
         if (!table.isLive(slot)) {

@@ -345,7 +345,8 @@ public final class ShardState {
                 row.getPaused(),
                 row.getOutOfService(),
                 row.getReports(),
-                Attributes.ofPacked(row.getAttributes().toByteArray()));
+                Attributes.ofPacked(row.getAttributes().toByteArray()),
+                row.getDevice());
     }
 
     /** The sensors as they are, for use before the next change. */

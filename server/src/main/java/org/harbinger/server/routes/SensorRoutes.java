@@ -91,7 +91,8 @@ public final class SensorRoutes {
 
     private Written change(Request request) {
         Fields fields = request.fields()
-                .allowOnly(List.of("paused", "reads_per_hour", "out_of_service", "reports", "name", "attributes"));
+                .allowOnly(List.of(
+                        "paused", "reads_per_hour", "out_of_service", "reports", "device", "name", "attributes"));
         Map<String, String> changes = Objects.requireNonNullElse(fields.optionalTexts("attributes"), Map.of());
         UnaryOperator<Sensor> change = old -> new Sensor(
                 old.id(),
@@ -105,7 +106,8 @@ public final class SensorRoutes {
                 fields.flag("paused", old.paused()),
                 fields.flag("out_of_service", old.outOfService()),
                 fields.flag("reports", old.reports()),
-                Attributes.of(old.attributes()).with(changes));
+                Attributes.of(old.attributes()).with(changes),
+                fields.has("device") ? fields.id("device") : old.device());
         return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
     }
 

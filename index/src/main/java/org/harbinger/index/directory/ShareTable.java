@@ -1,0 +1,207 @@
+package org.harbinger.index.directory;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.directory.wire.DeviceShares;
+import org.harbinger.index.directory.wire.Share;
+import org.harbinger.index.directory.wire.ShareCommand;
+import org.harbinger.index.directory.wire.ShareResult;
+import org.harbinger.index.directory.wire.ShareVerdict;
+import org.harbinger.index.directory.wire.StoredShares;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shares of one partition's devices. A device's sensors may be in any shards and partitions, so this is the one place where their
+ * budgets are added up. For the group's loop.
+ *
+ * <pre>
+ * settled, or none  --CLAIM--&gt;  unsettled, at the higher of the old and new budget  --SETTLE--&gt;  settled at the true budget
+ * </pre>
+ *
+ * {@link ShareClaims} claims before a sensor's device or budget changes. {@link ShareSweeper} settles, and waits an hour if that lowers the
+ * share. So a share always covers its sensor's past hour, and a writer that dies leaves it too high, never too low. See
+ * journal/shared-devices.md.
+ */
+final class ShareTable {
+    private static final ShareVerdict GRANTED = ShareVerdict.getDefaultInstance();
+    private static final ShareVerdict NEEDS_RECOUNT =
+            ShareVerdict.newBuilder().setNeedsRecount(true).build();
+
+    /** A map's entry, and the headers of its key and value. */
+    private static final int DEVICE_BYTES = 130;
+
+    /** Each is a {@link DeviceShares}, which takes much less heap as bytes. */
+    private final TreeMap<String, ByteString> devices = new TreeMap<>();
+
+    /** The device of each unsettled share, by the number of its claim. */
+    private final TreeMap<Long, String> unsettled = new TreeMap<>();
+
+    private long lastClaim;
+    private long countedEpoch;
+    private long heapBytes;
+
+    ShareResult apply(ShareCommand command) {
+        boolean counted = command.getEpoch() <= countedEpoch;
+        if (command.getStep() == ShareCommand.Step.STEP_RECOUNTED && !counted) {
+            countedEpoch = command.getEpoch();
+            List.copyOf(devices.keySet())
+                    .forEach(device -> store(
+                            device, sharesOf(device).stream().map(this::claimed).toList()));
+        }
+        Map<String, List<Share>> checked = new HashMap<>();
+        ShareResult.Builder result = ShareResult.newBuilder();
+        for (Share asked : command.getSharesList()) {
+            result.addVerdicts(
+                    switch (command.getStep()) {
+                        case STEP_CLAIM ->
+                            counted ? claim(asked, sharesOf(asked.getDevice()), this::store) : NEEDS_RECOUNT;
+                        case STEP_CHECK ->
+                            counted
+                                    ? claim(
+                                            asked,
+                                            checked.computeIfAbsent(asked.getDevice(), this::sharesOf),
+                                            checked::put)
+                                    : NEEDS_RECOUNT;
+                        case STEP_RECOUNT -> raise(asked, sharesOf(asked.getDevice()), this::store);
+                        case STEP_SETTLE -> settle(asked);
+                        case STEP_RECOUNTED, STEP_UNSPECIFIED, UNRECOGNIZED ->
+                            throw new IllegalStateException("a command for shares from a later version of Harbinger");
+                    });
+        }
+        return result.build();
+    }
+
+    /** The unsettled shares whose claims came after a number, in order. */
+    List<Share> unsettledAfter(long claim, int most) {
+        return unsettled.tailMap(claim, false).entrySet().stream()
+                .limit(most)
+                .flatMap(entry -> sharesOf(entry.getValue()).stream()
+                        .filter(share -> share.getClaim() == entry.getKey())
+                        .map(share ->
+                                share.toBuilder().setDevice(entry.getValue()).build()))
+                .toList();
+    }
+
+    long heapBytes() {
+        return heapBytes;
+    }
+
+    /** Later changes do not show in it. It is empty if no device was ever named, so that such a snapshot keeps its older form. */
+    Supplier<Stream<StoredShares>> snapshot() {
+        StoredShares counters = StoredShares.newBuilder()
+                .setLastClaim(lastClaim)
+                .setCountedEpoch(countedEpoch)
+                .build();
+        Map<String, ByteString> copy = new TreeMap<>(devices);
+        return () -> Stream.concat(
+                Stream.of(counters).filter(part -> part.getSerializedSize() > 0),
+                copy.entrySet().stream()
+                        .map(entry -> StoredShares.newBuilder()
+                                .setDevice(entry.getKey())
+                                .setShares(entry.getValue())
+                                .build()));
+    }
+
+    void restore(StoredShares stored) {
+        if (stored.getDevice().isEmpty()) {
+            lastClaim = stored.getLastClaim();
+            countedEpoch = stored.getCountedEpoch();
+        } else {
+            store(stored.getDevice(), parse(stored.getShares()));
+        }
+    }
+
+    private ShareVerdict claim(Share asked, List<Share> shares, BiConsumer<String, List<Share>> save) {
+        List<Share> others = othersThan(asked, shares);
+        boolean rises = asked.getReadsPerHour() > total(shares) - total(others);
+        return rises && total(others) + asked.getReadsPerHour() > Sensor.MAX_READS_PER_HOUR
+                ? ShareVerdict.newBuilder().addAllInTheWay(others).build()
+                : raise(asked, shares, save);
+    }
+
+    private ShareVerdict raise(Share asked, List<Share> shares, BiConsumer<String, List<Share>> save) {
+        Share old = ownOf(asked, shares);
+        Share raised = Share.newBuilder()
+                .setSensor(asked.getSensor())
+                .setReadsPerHour(Math.max(old.getReadsPerHour(), asked.getReadsPerHour()))
+                .setVersion(Math.max(old.getVersion(), asked.getVersion()))
+                .build();
+        save.accept(asked.getDevice(), with(claimed(raised), shares));
+        return GRANTED;
+    }
+
+    private ShareVerdict settle(Share asked) {
+        List<Share> shares = sharesOf(asked.getDevice());
+        if (ownOf(asked, shares).getClaim() == asked.getClaim()) {
+            store(
+                    asked.getDevice(),
+                    with(
+                            asked.toBuilder()
+                                    .clearDevice()
+                                    .clearVersion()
+                                    .clearClaim()
+                                    .build(),
+                            shares));
+        }
+        return GRANTED;
+    }
+
+    private Share claimed(Share share) {
+        return share.toBuilder().setClaim(++lastClaim).build();
+    }
+
+    private void store(String device, List<Share> shares) {
+        sharesOf(device).forEach(share -> unsettled.remove(share.getClaim()));
+        shares.stream()
+                .filter(share -> share.getClaim() != 0)
+                .forEach(share -> unsettled.put(share.getClaim(), device));
+        ByteString bytes =
+                DeviceShares.newBuilder().addAllShares(shares).build().toByteString();
+        ByteString old = bytes.isEmpty() ? devices.remove(device) : devices.put(device, bytes);
+        heapBytes += weigh(device, bytes) - weigh(device, old);
+    }
+
+    private List<Share> sharesOf(String device) {
+        return parse(devices.getOrDefault(device, ByteString.EMPTY));
+    }
+
+    /** A share of nothing is not kept, which bounds a device's list. */
+    private static List<Share> with(Share share, List<Share> shares) {
+        return Stream.concat(othersThan(share, shares).stream(), Stream.of(share))
+                .filter(kept -> kept.getReadsPerHour() > 0)
+                .toList();
+    }
+
+    private static Share ownOf(Share asked, List<Share> shares) {
+        return shares.stream()
+                .filter(share -> share.getSensor().equals(asked.getSensor()))
+                .findFirst()
+                .orElse(Share.getDefaultInstance());
+    }
+
+    private static List<Share> othersThan(Share asked, List<Share> shares) {
+        return shares.stream()
+                .filter(share -> !share.getSensor().equals(asked.getSensor()))
+                .toList();
+    }
+
+    static int total(List<Share> shares) {
+        return shares.stream().mapToInt(Share::getReadsPerHour).sum();
+    }
+
+    private static List<Share> parse(ByteString bytes) {
+        return Futures.parse(DeviceShares.parser(), bytes).getSharesList();
+    }
+
+    private static long weigh(String device, @Nullable ByteString shares) {
+        return shares == null || shares.isEmpty() ? 0 : (long) DEVICE_BYTES + device.length() + shares.size();
+    }
+}

@@ -1,0 +1,38 @@
+# Sensors that share a battery
+
+## The problem
+
+Two URLs for one device made 32 contacts in 29 minutes. Its sensors are usually of different kinds, so they are in different shards, and their ids hash to different partitions of the directory.
+A ledger across shards would put a second group on the path of every probe. So the 30 are divided at registration, and each sensor keeps its own ledger. What is left is to keep a sum under 30 across groups.
+
+## Options
+
+These were reasoned, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Look up the other sensors, and then write | Two writers both see room. There is also no index by device. |
+| Keep shares in the map | Every server caches the map, and a city may have a million devices |
+| Record the intent, then claim, and abort if refused | An intent could then fail. Every reader, sweeper and recovery relies on being able to finish one. |
+| Claim, write, and have the writer release the old share | A writer that dies leaks its claim for ever. A timeout cannot free it, since the writer may only be paused. |
+| **Claim, write, and let the device's partition find out the truth** | Chosen |
+
+A claim only ever raises a share, and marks it as unsettled. The leader of the device's partition then reads the sensor. If the sensor has not reached the claim's version 30 s later, the leader records a write that changes nothing, which takes that version
+away from the lost writer. If the true budget is lower, it waits 61 minutes and then settles, on the condition that nothing has claimed since. One path thus covers lowering, removal, a move to another device, a lost race and a dead writer.
+
+## The hour
+
+A time of release stored in the row would rest on wall clocks, and no promise may. The wait is a timer on the server that looked. A restart begins it again, which only costs time.
+
+We also considered granting a freed share at once, and starting the taker's ledger an hour in debt. That is friendlier, but a sensor would be accepted and then silently never read.
+
+## Forced recoveries
+
+A partition that is rebuilt from a lagging replica, or from nothing, lacks claims for sensors that the shards still have. Each table stores the recovery epoch in which it was last counted, and grants nothing in a later one.
+The first write that meets that starts a recount of all sensors. Counting inside every recovery would make clusters that use no devices pay for it.
+
+Left open: a recovery can forget a share that was freed in its last hour, and can turn a sensor back to a higher budget after another has taken the difference.
+
+## Arms
+
+A sensor with a device cannot be armed. A removed sensor's arm cannot be cancelled, and an arm's repeats alone can exceed a budget under 6, so small shares could not be kept.
