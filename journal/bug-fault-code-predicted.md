@@ -23,7 +23,7 @@ replica drops the impossible values there.
 
 **Tests.** `ImpossibleModelValueTest` has the four ways in, and `RebuiltStateTest` now runs under the new rule as well.
 
-## Open: the neighbours stay predicted matches
+## The neighbours stayed predicted matches
 
 An independent check ran the original case on a real server, and it held, also after the restore. It then had several of 30 simulated docks answer 888 before that became a fault code.
 The others were paused, and none had ever held over 3 bikes. These are the labels for "at least 15" after the change, and they were the same twelve minutes later:
@@ -37,5 +37,8 @@ The others were paused, and none had ever held over 3 bikes. These are the label
 
 The readings teach the district a storm. A change of the kind judges each sensor's own value, but keeps all that the sensors share. We did not measure how soon reads end the false storm where docks are not paused.
 
-Clearing the district's moves is not enough, since it would also forget a real storm and reject its matches. The sensors that the move bears on should probably turn unchecked.
-`FaultCodeStormTest` is expected to fail.
+Clearing the district's moves is not enough, since it would also forget a real storm and reject its matches. So if the new kind refuses the last value of any sensor in a district that has moved,
+every sensor in the shard's moved districts turns unchecked until it is read (`FalseStorms`). All those districts count, because news of a move spreads between them.
+The rule goes by the stored courses. The published outlook would have been narrower, but it can differ between a replica that learnt the readings and one that opened a snapshot.
+
+If every faulty sensor has since sent a true value, nothing shows that the storm was false, and only those true readings end it. `FaultCodeStormTest` has the case, and one where a storm must be kept.

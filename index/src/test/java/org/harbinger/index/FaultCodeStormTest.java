@@ -18,7 +18,6 @@ import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No dock has ever held over 3 bikes. Some answer 888, which looks like a storm. The others are paused. */
 class FaultCodeStormTest {
@@ -48,9 +47,6 @@ class FaultCodeStormTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a district keeps the move that it learnt from values which are now fault codes",
-            withExceptions = AssertionError.class)
     void shouldPredictNoMatchOnceTheirValueIsAFaultCode() {
         Kind withCode = new Kind(TestCluster.KIND, "bikes", Kind.BIKE_DOCK.family(), 0, 1000, null, List.of(888.0));
 
@@ -58,6 +54,17 @@ class FaultCodeStormTest {
         cluster.runSeconds(2);
 
         assertThat(predictedMatches()).isZero();
+    }
+
+    @Test
+    void shouldKeepAStormThatTheNewCodeHasNoPartIn() {
+        long before = predictedMatches();
+        Kind withCode = new Kind(TestCluster.KIND, "bikes", Kind.BIKE_DOCK.family(), 0, 1000, null, List.of(999.0));
+
+        cluster.await(cluster.admin().putKind(withCode));
+        cluster.runSeconds(2);
+
+        assertThat(predictedMatches()).isPositive().isGreaterThanOrEqualTo(before);
     }
 
     private long predictedMatches() {

@@ -1,0 +1,31 @@
+package org.harbinger.index.shard;
+
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Forecaster;
+
+/**
+ * Neighbours that all send one fault code look like a storm, until the operator declares the code. That storm cannot be told from a
+ * real one that came at the same time. So the sensors that it bears on are unchecked until each has been read.
+ */
+final class FalseStorms {
+    private FalseStorms() {}
+
+    /** Call it before the shard takes {@code kind}, which drops the values that it refuses. */
+    static void distrust(ShardState state, Kind kind) {
+        Forecaster forecaster = state.contents.forecaster();
+        int[] inStorms = IntStream.range(0, state.table.slots())
+                .filter(slot -> state.owns(slot) && forecaster.isInMovedDistrict(slot))
+                .toArray();
+        boolean anyRefused = IntStream.of(inStorms).anyMatch(slot -> {
+            double last = forecaster.lastValue(slot);
+            return !Double.isNaN(last) && !kind.accepts(last, state.table.capacity(slot));
+        });
+        if (anyRefused) {
+            for (int slot : inStorms) {
+                state.arms.set(slot, null);
+                state.keepOnlyHabits(slot);
+            }
+        }
+    }
+}
