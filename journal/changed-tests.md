@@ -87,3 +87,8 @@ A second independent check read these. It ran the three Java tests, but neither 
 | The lab's `waited` (5643ac47) | No gate or target uses it. The old 25 ms would now count queries that only waited for the beat. But by calculation 60 ms misses about 8% of single waits for the usual radio, where 25 ms missed 1%. So the share cannot be compared with that of 0.2.0, and the latency of `waited` is a little high. |
 | Outside check, P43 (3a930c33) | It is the mend that was asked for above. It still excuses any 401 during such a recovery, even one for the new token in its last moments. To close that, each write must record which token it carried. |
 | `RecoverCommandTest` (6d205c63) | It was slightly weaker, since the mock gave a 200 to every path outside `/v1/`. It now does so only for `/healthz`, and passes. |
+
+## A move without a ticket, beside a power cut
+
+`PushedReadingsTest.whatIsAcknowledgedOutlastsSplitsMovesAndPowerCuts` failed on seed 3 after other changes shifted its timing. Its move had no ticket, the map's leader lost power, and the move got the 503 that the guarantees allow for that case.
+So the test asked for more than is promised. The move now carries a ticket, as one from our clients does, and must still succeed. The seeds and assertions are the same.

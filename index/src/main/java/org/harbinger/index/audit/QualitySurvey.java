@@ -36,7 +36,6 @@ public final class QualitySurvey {
                 KEEP,
                 () -> surveys.ofAll(Service.QUALITY, ServerQuality.parser())
                         .thenApply(all -> byKind(shardsOf(all.values()))));
-        surveys.pool(Service.QUALITY, ServerQuality.parser(), QualitySurvey::pooled);
         rpc.register(
                 Service.QUALITY.number(),
                 (_, _) -> CompletableFuture.completedFuture(ServerQuality.newBuilder()
@@ -56,7 +55,7 @@ public final class QualitySurvey {
     }
 
     /** One sum for each kind. */
-    private static ByteString pooled(Collection<ServerQuality> replies) {
+    public static ByteString pooled(Collection<ServerQuality> replies) {
         ServerQuality.Builder sums = ServerQuality.newBuilder();
         grouped(shardsOf(replies)).values().forEach(kind -> sums.addShards(QualityPool.of(kind)));
         return sums.build().toByteString();
