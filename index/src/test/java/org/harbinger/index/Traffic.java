@@ -13,11 +13,14 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Random writes, moves, splits and searches on any running server, some of them for docks that can be armed. It keeps what
@@ -170,17 +173,30 @@ final class Traffic {
             }
             case 1 -> radio.dock("d" + random.nextInt(DOCKS)).set(random.nextBoolean() ? 0 : 9);
             case 2, 3, 4 -> demand(random.nextInt(DOCKS));
-            case 5, 6, 7, 8, 9, 10 -> search(TestCluster.everything().withThresholds(0.9, 0), true);
+            case 5, 6, 7, 8, 9, 10 -> search(TestCluster.everything().withThresholds(0.9, 0), _ -> true);
             case 11, 12, 13, 14, 15, 16, 17, 18, 19, 20 -> write(known.get(FIRST_WRITTEN + random.nextInt(WRITTEN)));
             default -> {}
         }
     }
 
     private void demand(int dock) {
-        search(TestCluster.verifying(docks.get("d" + dock)), false);
+        search(TestCluster.verifying(docks.get("d" + dock)), null);
     }
 
-    private void search(Query query, boolean ofAll) {
+    /** Lists a random square of about 2 km, which touches only a few shards. */
+    void searchSomewhere() {
+        Sensor corner = TestCluster.sensor("corner", random);
+        double north = corner.lat() + 0.02;
+        double east = corner.lon() + 0.03;
+        search(
+                TestCluster.everything()
+                        .withThresholds(0.9, 0)
+                        .withArea(new Area.Box(corner.lon(), corner.lat(), east, north)),
+                one -> corner.lat() < one.lat() && one.lat() < north && corner.lon() < one.lon() && one.lon() < east);
+    }
+
+    /** Without {@code inScope}, it judges only the numbers of the readings. */
+    private void search(Query query, @Nullable Predicate<Sensor> inScope) {
         List<Long> seqs = known.stream().map(one -> one.seq).toList();
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
         List<Set<Optional<Sensor>>> states =
@@ -188,9 +204,9 @@ final class Traffic {
         String server = anyServer();
         cluster.startSearch(server, query).thenAccept(answer -> {
             checkNumbers(answer.rows(), seqs);
-            for (int n = 0; n < SENSORS && ofAll && answer.complete(); n++) {
+            for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
-                    checkListing(server, answer, known.get(n).id, states.get(n));
+                    checkListing(server, answer, known.get(n).id, states.get(n), inScope);
                 }
             }
         });
@@ -207,12 +223,14 @@ final class Traffic {
         }
     }
 
-    private void checkListing(String server, Answer answer, String id, Set<Optional<Sensor>> states) {
+    private void checkListing(
+            String server, Answer answer, String id, Set<Optional<Sensor>> states, Predicate<Sensor> inScope) {
         Rows rows = answer.rows();
         long times = IntStream.range(0, rows.size())
                 .filter(row -> rows.id(row).equals(id))
                 .count();
-        if (times > 1 || states.stream().noneMatch(state -> state.isPresent() == (times == 1))) {
+        if (times > 1
+                || states.stream().noneMatch(state -> state.filter(inScope).isPresent() == (times == 1))) {
             fault("a complete answer from " + server + " has " + id + " " + times + " times");
         }
     }

@@ -24,6 +24,7 @@ import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.map.Absence;
+import org.harbinger.index.map.ClosedParts;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWatch;
@@ -48,8 +49,8 @@ import org.harbinger.runtime.Host;
  * One run of a forced recovery: going on after history may have been lost.
  *
  * <ol>
- *   <li>The map enters a new epoch, as {@code recovering}. The registry then waits, no split begins, and no answer is
- *       complete. If the map itself is forced, its {@link Succession} is settled next, and the operator's
+ *   <li>The map enters a new epoch, as {@code recovering}. No split begins then. In its {@link ClosedParts},
+ *       writes wait and no answer is complete. If the map itself is forced, its {@link Succession} is settled next, and the operator's
  *       token is {@linkplain OperatorTokens replaced}.
  *   <li>Each stuck group is entered in the map as forced, and goes on from a survivor, or is replaced.
  *   <li>{@link Refitting} makes the groups agree with each other and with the map, and ends that state.
@@ -154,11 +155,8 @@ final class ForcedRecovery {
                 });
     }
 
-    /** A cluster without an id is from 0.1.0, whose directory and shards may disagree until its first recovery. */
     private static boolean mayNeedRepair(ClusterEntry cluster) {
-        return cluster.getRecovering()
-                || cluster.getRepairs().hasLoss()
-                || (cluster.getId() == 0 && cluster.getEpoch() == 0);
+        return cluster.getRecovering() || cluster.getRepairs().hasLoss() || Recoveries.mayDisagreeAnywhere(cluster);
     }
 
     /** An earlier run that was interrupted is finished too. */
@@ -264,7 +262,7 @@ final class ForcedRecovery {
                 .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
         if (group == null || !isMap(group)) {
-            return enter(outset).thenCompose(_ -> replaceToken()).thenApply(_ -> found);
+            return enter(outset, found.stuck()).thenCompose(_ -> replaceToken()).thenApply(_ -> found);
         }
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
@@ -283,7 +281,7 @@ final class ForcedRecovery {
                 .thenCompose(_ -> patience().retry(map::refresh))
                 .thenCompose(revived -> {
                     if (!survivors.containsKey(Topology.MAP_GROUP)) {
-                        return enter(outset);
+                        return enter(outset, List.of());
                     }
                     epoch = revived.epoch();
                     return succession.inform(revived);
@@ -332,9 +330,9 @@ final class ForcedRecovery {
         });
     }
 
-    private CompletableFuture<Void> enter(Outset outset) {
+    private CompletableFuture<Void> enter(Outset outset, List<GroupEntry> stuck) {
         return map.edit(patience(), seen -> {
-                    List<Entry> entries = Recoveries.outset(seen, outset);
+                    List<Entry> entries = Recoveries.outset(seen, outset, stuck);
                     epoch = entries.getFirst().getCluster().getEpoch();
                     return entries;
                 })
@@ -343,7 +341,8 @@ final class ForcedRecovery {
 
     /** A group that changed or lost its leader between the two looks, or that the map had forgotten, waits a round. */
     private CompletableFuture<Void> recoverStuck(Findings found, int roundsLeft) {
-        return recoverGroups(found)
+        return close(found.stuck())
+                .thenCompose(_ -> recoverGroups(found))
                 .thenCompose(_ -> found.stuck().equals(found.last().leaderless())
                         ? refitting.findForgottenShards(epoch)
                         : CompletableFuture.completedFuture(true))
@@ -356,6 +355,17 @@ final class ForcedRecovery {
                     }
                     return examine().thenCompose(next -> recoverStuck(next, roundsLeft - 1));
                 });
+    }
+
+    /** Writers may have begun changes in what was still open. Closing more takes a new epoch, which ends those. */
+    private CompletableFuture<Void> close(List<GroupEntry> stuck) {
+        Topology seen = map.topology();
+        if (seen.epoch() != epoch) {
+            throw Recoveries.overtaken();
+        }
+        return stuck.stream().allMatch(new ClosedParts(seen)::includes)
+                ? Futures.done()
+                : enter(Outset.newBuilder().setWallMs(directory.civilMillis()).build(), stuck);
     }
 
     private CompletableFuture<?> recoverGroups(Findings found) {
@@ -454,7 +464,7 @@ final class ForcedRecovery {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the map has lost its leader; run this again");
         }
         return group.hasShard()
-                ? Refitting.hold(marked, true).build().toByteString()
+                ? Refitting.hold(marked, group, true).build().toByteString()
                 : DirectoryMachine.fenceOfAll(marked.version());
     }
 

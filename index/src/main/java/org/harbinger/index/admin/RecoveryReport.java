@@ -89,7 +89,9 @@ final class RecoveryReport {
         String unnamed = "whole shards, whose sensors the directory may not know of";
         return "A recovery lost "
                 + (!loss.getUnnamed() ? named : loss.getSensors() == 0 ? unnamed : named + " and " + unnamed)
-                + ", so no answer is complete.";
+                + (loss.getAreasCount() == 0
+                        ? ", so no answer is complete."
+                        : ", so no answer that touches the recovered shards is complete.");
     }
 
     static String title(long group, String holds) {

@@ -15,6 +15,7 @@ import org.harbinger.index.directory.Reconciliation;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
+import org.harbinger.index.map.ClosedParts;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.Recoveries;
@@ -41,7 +42,7 @@ import org.harbinger.runtime.Host;
 
 /**
  * The end of a forced recovery, once every group has a leader. Each may have gone on from another moment, so it closes
- * them all to other changes, and then:
+ * them all to changes from before the recovery, and then:
  *
  * <ol>
  *   <li>seals what each shard has beyond its range in the map, as one has that missed a split;
@@ -72,16 +73,16 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         }
     }
 
-    /** The command that closes a shard to earlier changes, and distrusts it if it was {@code forced}. */
-    static Command.Builder hold(Topology held, boolean forced) {
+    /** The command that closes a shard to earlier changes, and distrusts it if it was {@code forced}.
+     * One that stays open need not turn away the queries of servers that have yet to hear of the recovery. */
+    static Command.Builder hold(Topology held, GroupEntry shard, boolean forced) {
         return step(
                 held,
                 Recover.newBuilder()
                         .setHold(Hold.newBuilder()
-                                .setMapVersion(held.version())
+                                .setMapVersion(new ClosedParts(held).includes(shard) ? held.version() : 0)
                                 .setKeepsMoveDates(true)
-                                // An epoch is no earlier than the second in which its recovery began.
-                                .setRecoveredAtMs(1_000 * (held.epoch() + 1))
+                                .setRecoveredAtMs(Recoveries.startMillis(held.epoch()))
                                 .setSeqFloor(forced ? held.cluster().getSeqFloor() : 0)));
     }
 
@@ -123,7 +124,7 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         long sensors = all.stream().mapToLong(one -> one.info.getSensors()).sum();
         boolean shardsLost = all.stream().anyMatch(one -> isForced(held, one.group));
         return directory
-                .fenceAll(held.version(), patience())
+                .fenceForRecovery(held, patience())
                 .thenCompose(_ -> forEach(all, one -> fit(held, one, all)))
                 .thenCompose(_ -> directory.reconciler().run(held, sensors, shardsLost))
                 .thenCompose(done -> forEach(all, one -> release(held, one)).thenApply(_ -> done));
@@ -220,7 +221,7 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
         if (!shard.isOpen()) {
             steps.add(GroupTasks.open(held, shard.range()));
         }
-        steps.add(hold(held, isForced(held, shard.group)));
+        steps.add(hold(held, shard.group, isForced(held, shard.group)));
         steps.add(step(held, Recover.newBuilder().setFitToCell(shard.range().getToCell())));
         all.stream()
                 .filter(other -> other.range().getKind().equals(shard.range().getKind()))
@@ -274,6 +275,8 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
                     : Loss.newBuilder().setSinceEpoch(recovery.getEpoch()).build();
             repairs.setLoss(RecoveryReport.naming(loss, done.missing())
                     .setUnnamed(unnamed)
+                    .clearAreas()
+                    .addAllAreas(new ClosedParts(seen).areasOfLoss())
                     .setCoveringMark(namesLost ? repairs.getBackupMark() : loss.getCoveringMark()));
             cluster.setRestoring(true);
         } else if (repairs.hasLoss()) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
@@ -22,6 +23,7 @@ import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.AskTraces;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
+import org.harbinger.index.shard.wire.Freeze;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Recover;
@@ -33,6 +35,9 @@ import org.harbinger.index.time.ServerClock;
 /**
  * Carries out {@link Verdict}s, each as one change with the first version of the recovery's epoch: places the sensor, takes
  * every other copy away, and then writes its row. Wherever that is cut short, the next run comes to the same end.
+ *
+ * <p>A sensor that changes shards is frozen first, as in a {@link Handover}. Both shards may be giving complete answers, and those
+ * rely on it to list the sensor once.
  */
 record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, ServerClock clock, Patience patience) {
     static final int MOST_AT_ONCE = 5_000;
@@ -40,21 +45,38 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
     /** With the largest models, a batch still fits in one command. */
     private static final int BATCH_ROWS = 500;
 
-    private record Stale(Sighting copy, boolean moves) {}
+    /** A listed copy, and the verdict that it gives way to. */
+    private record Stale(Sighting copy, Verdict verdict) {
+        long group() {
+            return copy.group();
+        }
+    }
 
     CompletableFuture<List<Boolean>> apply(List<Verdict> verdicts) {
         List<Verdict> placed = verdicts.stream().filter(Verdict::places).toList();
-        List<Stale> stale = verdicts.stream()
-                .filter(verdict -> verdict.fate() != Fate.RELEARNT)
-                .flatMap(verdict -> verdict.sightings().stream()
-                        .filter(Sighting::isListed)
-                        .map(copy -> new Stale(copy, verdict.places())))
+        List<Stale> strays = stale(verdicts, fate -> fate == Fate.STRAYED);
+        List<Stale> stale = stale(verdicts, fate -> fate != Fate.STRAYED && fate != Fate.RELEARNT);
+        List<Stale> moving = stale.stream()
+                .filter(one -> one.verdict.places() && one.group() != ownerOf(one.verdict))
                 .toList();
-        return copies(placed)
-                .thenCompose(copies -> submit(placed, this::ownerOf, batch -> mend(batch, copies)))
-                .thenCompose(_ -> submit(stale, one -> one.copy.group(), this::depart))
-                .thenCompose(_ -> directory.commit(
-                        Step.STEP_RELEARN, verdicts.stream().map(this::rowAfter).toList(), patience));
+        List<Row> rows = verdicts.stream()
+                .filter(verdict -> verdict.fate() != Fate.STRAYED)
+                .map(this::rowAfter)
+                .toList();
+        return submit(strays, Stale::group, this::dropStrays)
+                .thenCompose(_ -> submit(moving, Stale::group, this::freeze))
+                .thenCompose(_ -> copies(placed))
+                .thenCompose(copies -> submit(placed, this::ownerOf, batch -> mend(batch, copies))
+                        .thenCompose(_ -> submit(stale, Stale::group, batch -> depart(batch, copies))))
+                .thenCompose(_ -> directory.commit(Step.STEP_RELEARN, rows, patience));
+    }
+
+    private static List<Stale> stale(List<Verdict> verdicts, Predicate<Fate> test) {
+        return verdicts.stream()
+                .filter(verdict -> test.test(verdict.fate()))
+                .flatMap(verdict ->
+                        verdict.sightings().stream().filter(Sighting::isListed).map(copy -> new Stale(copy, verdict)))
+                .toList();
     }
 
     private CompletableFuture<Map<String, Registration>> copies(List<Verdict> placed) {
@@ -79,9 +101,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
         Place.Builder place = Registrations.placing(clock);
         for (Verdict verdict : batch) {
             Registration copy = copies.get(verdict.row().getId());
-            Registration.Builder sensor = verdict.fate() == Fate.FINISHED
-                    ? verdict.row().getIntent().getSensor().toBuilder()
-                    : Objects.requireNonNull(copy).toBuilder();
+            Registration.Builder sensor = placed(verdict, copies).toBuilder();
             if (copy != null) {
                 sensor.setCarried(copy.getCarried());
                 sensor.getCarriedBuilder()
@@ -94,18 +114,50 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
             sensor.getCarriedBuilder().setLastSeq(Math.max(sensor.getCarried().getLastSeq(), seqAbove(verdict)));
             place.addRows(sensor.setId(verdict.row().getId()).setVersion(version()));
         }
-        return Command.newBuilder()
-                .setRecover(Recover.newBuilder().setVersionFloor(version() - 1).setMend(place));
+        return step(Recover.newBuilder().setMend(place).setRecoveredAtMs(Recoveries.startMillis(held.epoch())));
     }
 
-    private Command.Builder depart(List<Stale> batch) {
+    private static Registration placed(Verdict verdict, Map<String, Registration> copies) {
+        return verdict.fate() == Fate.FINISHED
+                ? verdict.row().getIntent().getSensor()
+                : Objects.requireNonNull(copies.get(verdict.row().getId()));
+    }
+
+    private Command.Builder dropStrays(List<Stale> batch) {
+        Depart.Builder strays = Depart.newBuilder();
+        batch.forEach(one -> strays.addRows(leaver(one)));
+        return step(Recover.newBuilder().setDropStrays(strays));
+    }
+
+    private Command.Builder freeze(List<Stale> batch) {
+        Freeze.Builder freeze = Freeze.newBuilder();
+        batch.forEach(one -> freeze.addRows(leaver(one)));
+        return Command.newBuilder().setFreeze(freeze);
+    }
+
+    private Command.Builder depart(List<Stale> batch, Map<String, Registration> copies) {
         Depart.Builder depart = Depart.newBuilder();
-        batch.forEach(one -> depart.addRows(Leaver.newBuilder()
+        for (Stale one : batch) {
+            Leaver.Builder leaver = leaver(one);
+            if (one.verdict.places() && homeOf(one.verdict).getKind().equals(one.copy.kind())) {
+                Registration target = placed(one.verdict, copies);
+                leaver.getDestinationBuilder().setLat(target.getLat()).setLon(target.getLon());
+            }
+            depart.addRows(leaver);
+        }
+        return Command.newBuilder().setDepart(depart);
+    }
+
+    private Leaver.Builder leaver(Stale one) {
+        return Leaver.newBuilder()
                 .setId(one.copy.trace().getId())
                 .setVersion(version())
                 .setCell(one.copy.trace().getCell())
-                .setMoves(one.moves)));
-        return Command.newBuilder().setDepart(depart);
+                .setMoves(one.verdict.places());
+    }
+
+    private Command.Builder step(Recover.Builder step) {
+        return Command.newBuilder().setRecover(step.setVersionFloor(version() - 1));
     }
 
     private Row rowAfter(Verdict verdict) {

@@ -33,6 +33,7 @@ import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
 import org.harbinger.index.map.MapCache;
 import org.harbinger.index.map.MapWriter;
+import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Tickets;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.time.ServerClock;
@@ -323,6 +324,16 @@ public final class Directory implements Registry {
     /** Turns away every write that goes by an older map. Its writer tries again by a newer one. */
     public CompletableFuture<Void> fenceAll(long mapVersion, Patience patience) {
         return Futures.discard(fenceGateway("", mapVersion, patience));
+    }
+
+    /** The same for the map of a forced recovery. No change from before that is finished any more. */
+    public CompletableFuture<Boolean> fenceForRecovery(Topology held, Patience patience) {
+        return partitions.fence(
+                KindFence.newBuilder()
+                        .setMapVersion(held.version())
+                        .setVersionFloor(Recoveries.versionFloor(held.epoch()))
+                        .build(),
+                patience);
     }
 
     /** Stamps writes to the map as this stamps those to sensors. */

@@ -111,6 +111,12 @@ final class DirectoryCalls {
                 group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)));
     }
 
+    /** Moves those of these intents that are still open past a forced recovery's version floor. */
+    CompletableFuture<List<Boolean>> leap(List<Row> rows, long versionFloor, Patience patience) {
+        DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_LEAP);
+        return commit(command.setVersionFloor(versionFloor).build(), rows, patience);
+    }
+
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
         DirectoryCommand command = DirectoryMachine.fenceCommand(fence);

@@ -79,6 +79,7 @@ public final class DirectoryMachine implements StateMachine {
                         case STEP_FENCE -> fence(asked.getFence());
                         case STEP_KEEP -> keep(row, asked);
                         case STEP_FINISH -> finish(row, asked);
+                        case STEP_LEAP -> leap(row, asked, command.getVersionFloor());
                         case STEP_RELEARN -> relearn(row, asked);
                         case STEP_UNSPECIFIED, UNRECOGNIZED ->
                             throw new IllegalStateException("a directory command from a later version of Harbinger");
@@ -163,17 +164,23 @@ public final class DirectoryMachine implements StateMachine {
     }
 
     private boolean fence(KindFence fence) {
-        fences.merge(fence.getKind(), fence, (old, _) -> old.getMapVersion() > fence.getMapVersion() ? old : fence);
+        fences.merge(
+                fence.getKind(),
+                fence,
+                (old, _) -> (old.getMapVersion() > fence.getMapVersion() ? old : fence)
+                        .toBuilder()
+                                .setVersionFloor(Math.max(old.getVersionFloor(), fence.getVersionFloor()))
+                                .build());
         return fence.getKind().equals(EVERY_KIND) ? !table.awaits(fence.getGateway()) : !table.uses(fence.getKind());
     }
 
     private boolean isFenced(Row asked, long mapVersion) {
-        return mapVersion < fenceOf(EVERY_KIND)
-                || mapVersion < fenceOf(asked.getIntent().getTarget().getKind());
+        return mapVersion < fenceOf(EVERY_KIND).getMapVersion()
+                || mapVersion < fenceOf(asked.getIntent().getTarget().getKind()).getMapVersion();
     }
 
-    private long fenceOf(String kind) {
-        return fences.getOrDefault(kind, KindFence.getDefaultInstance()).getMapVersion();
+    private KindFence fenceOf(String kind) {
+        return fences.getOrDefault(kind, KindFence.getDefaultInstance());
     }
 
     private boolean intend(Row row, Row asked, DirectoryCommand command) {
@@ -212,10 +219,17 @@ public final class DirectoryMachine implements StateMachine {
     private boolean finish(Row row, Row asked) {
         Row.Builder next = row.toBuilder().setEpoch(row.getEpoch() + 1).clearIntent();
         return isUnderWay(row, asked)
+                && row.getEpoch() >= fenceOf(EVERY_KIND).getVersionFloor()
                 && put(
                         row.getIntent().hasTarget()
                                 ? next.setHome(row.getIntent().getTarget()).clearTombstone()
                                 : next.clearHome());
+    }
+
+    private boolean leap(Row row, Row asked, long versionFloor) {
+        return isUnderWay(row, asked)
+                && row.getEpoch() < versionFloor
+                && put(row.toBuilder().setEpoch(versionFloor));
     }
 
     private boolean relearn(Row row, Row asked) {

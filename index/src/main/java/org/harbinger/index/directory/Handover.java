@@ -1,5 +1,7 @@
 package org.harbinger.index.directory;
 
+import static org.harbinger.index.directory.ClosedRows.RECOVERING;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -48,7 +50,6 @@ import org.jspecify.annotations.Nullable;
  * intent at once, from the start, however late: the writer, a reader that finds it, and the partition's leader.
  */
 final class Handover {
-    private static final String RECOVERING = "a forced recovery has not finished";
     private static final RowResult OUTDATED =
             RowResult.newBuilder().setStatus(RowStatus.ROW_STATUS_OUTDATED).build();
 
@@ -65,20 +66,32 @@ final class Handover {
     }
 
     /**
-     * Finishes the intent of each of {@code rows}. While a forced recovery runs it fails in a way that is repeated, even for
-     * no rows, and so makes every call of the registry wait.
+     * Finishes the intents of those {@code rows} that have one. If a forced recovery has closed any of the rows, it fails in a
+     * way that is repeated, and so makes their callers wait.
      */
     CompletableFuture<Void> finish(List<Row> rows, Patience patience) {
-        return finish(rows, _ -> false, patience);
+        Topology topology = map.topology();
+        new ClosedRows(topology).requireOpen(rows);
+        long floor = Recoveries.versionFloor(topology.epoch());
+        List<Row> open = rows.stream().filter(Row::hasIntent).toList();
+        List<Row> outdated = open.stream().filter(row -> row.getEpoch() < floor).toList();
+        return outdated.isEmpty()
+                ? finish(open, topology.epoch(), _ -> false, patience)
+                : directory.leap(outdated, floor, patience).thenCompose(_ -> finishAsTheyAreNow(open, patience));
     }
 
     /** The same, with a look at the directory less, for one who had the map {@code before} the intents were recorded. */
     CompletableFuture<Void> finish(List<Row> rows, Topology before, Patience patience) {
-        return finish(rows, group -> before.group(group) != null, patience);
+        return finish(rows, before.epoch(), group -> before.group(group) != null, patience);
     }
 
-    private CompletableFuture<Void> finish(List<Row> rows, LongPredicate olderGroups, Patience patience) {
-        long epoch = map.topology().epoch();
+    private CompletableFuture<Void> finishAsTheyAreNow(List<Row> rows, Patience patience) {
+        return directory
+                .rows(rows.stream().map(Row::getId).toList(), patience)
+                .thenCompose(now -> finish(now, patience));
+    }
+
+    private CompletableFuture<Void> finish(List<Row> rows, long epoch, LongPredicate olderGroups, Patience patience) {
         requireNoRecovery(epoch);
         List<Row> arriving =
                 rows.stream().filter(row -> row.getIntent().hasTarget()).toList();
@@ -123,21 +136,12 @@ final class Handover {
                 row.toBuilder().setEpoch(Math.max(version, row.getEpoch() + 2)).build()));
         return directory
                 .commit(Step.STEP_RELEARN, raised, patience)
-                .thenCompose(_ -> directory.rows(raised.stream().map(Row::getId).toList(), patience))
-                .thenCompose(now -> finish(now.stream().filter(Row::hasIntent).toList(), patience));
+                .thenCompose(_ -> finishAsTheyAreNow(raised, patience));
     }
 
-    /** A recovery decides by itself what becomes of a change that it meets, so the writer must look again. */
+    /** A recovery may decide by itself what becomes of a change that it meets, so the writer must look again. */
     private void requireNoRecovery(long sinceEpoch) {
-        Topology topology = map.topology();
-        requireNoRecovery(topology);
-        if (topology.epoch() != sinceEpoch) {
-            throw Patience.notYet(RECOVERING);
-        }
-    }
-
-    static void requireNoRecovery(Topology topology) {
-        if (topology.isRecovering()) {
+        if (map.topology().epoch() != sinceEpoch) {
             throw Patience.notYet(RECOVERING);
         }
     }
@@ -297,7 +301,7 @@ final class Handover {
             carried.setKind(row.getIntent().getTarget().getKind());
         }
         Topology topology = map.topology();
-        long recoveredMillis = topology.epoch() == 0 ? 0 : 1_000 * (topology.epoch() + 1);
+        long recoveredMillis = topology.epoch() == 0 ? 0 : Recoveries.startMillis(topology.epoch());
         long untilMillis =
                 Math.max(recoveredMillis, topology.cluster().getRepairs().getRestoredAtMs());
         return carried.setMovedAtMs(Math.min(untilMillis, clock.wallMillis())).build();

@@ -19,6 +19,7 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.map.ClosedParts;
 import org.harbinger.index.map.Entries;
 import org.harbinger.index.map.MapWriter;
 import org.harbinger.index.map.Topology;
@@ -104,7 +105,9 @@ final class ModelWriter {
     CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
         AtomicReference<Topology> basis = new AtomicReference<>();
         return writer.edit(patience, MapWriter.kind(kind), seen -> {
-                    Handover.requireNoRecovery(seen);
+                    if (new ClosedParts(seen).includesSomeOf(kind)) {
+                        throw Patience.notYet(ClosedRows.RECOVERING);
+                    }
                     Kind known = seen.requireKind(kind);
                     if (seen.cluster().containsClosedKinds(kind)) {
                         throw SensorWriter.beingDeleted("kind", kind);

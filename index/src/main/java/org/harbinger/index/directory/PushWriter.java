@@ -23,6 +23,7 @@ import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.RefusedRow;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.Recoveries;
 import org.harbinger.index.map.Topology;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PushWriter {
     private static final String UNSETTLED =
-            "a sensor is moving or being restored, or its shard or directory has no leader, or a shard is being split";
+            "a sensor is moving or being restored or recovered, or its shard or directory has no leader, or a shard is being split";
 
     /** No kind takes an older reading as evidence. */
     private static final long OLDEST_MILLIS = 1_000L * Kind.LONGEST_MAX_AGE_SECONDS;
@@ -129,7 +130,7 @@ final class PushWriter {
     }
 
     private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes) {
-        Handover.requireNoRecovery(map.topology());
+        new ClosedRows(map.topology()).requireOpen(List.of());
         List<Pending> pending = pushes.stream()
                 .map(push -> new Pending(push, new CompletableFuture<>()))
                 .toList();
@@ -190,7 +191,11 @@ final class PushWriter {
     /** Gives the number of shards that they go to. */
     private int dispatch(List<Addressed> pushes) {
         Topology topology = map.topology();
-        Map<Long, List<Addressed>> byShard = pushes.stream()
+        ClosedRows closed = new ClosedRows(topology);
+        Map<Boolean, List<Addressed>> byClosure =
+                pushes.stream().collect(Collectors.partitioningBy(one -> closed.includes(one.row)));
+        byClosure.getOrDefault(true, List.of()).forEach(one -> one.verdict.complete(Optional.empty()));
+        Map<Long, List<Addressed>> byShard = byClosure.getOrDefault(false, List.of()).stream()
                 .collect(Collectors.groupingBy(
                         one -> one.row.hasHome() && !one.row.hasIntent()
                                 ? ShardCalls.ownerOf(one.row.getHome(), topology)
@@ -238,7 +243,9 @@ final class PushWriter {
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
     private CompletableFuture<List<Optional<Verdict>>> send(long group, List<Addressed> batch, Topology topology) {
-        return queues.submit(group, batch.stream().map(Addressed::push).toList())
+        return queues.submit(
+                        group,
+                        batch.stream().map(one -> asSentBy(topology, one.push)).toList())
                 .thenApply(fates -> IntStream.range(0, batch.size())
                         .mapToObj(i -> verdictOf(fates.get(i), batch.get(i), topology))
                         .toList())
@@ -246,6 +253,15 @@ final class PushWriter {
                         ? CompletableFuture.completedFuture(
                                 Collections.nCopies(batch.size(), Optional.<Verdict>empty()))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** During a recovery, a shard takes only pushes whose senders have seen that their sensors are not closed. */
+    private static Push asSentBy(Topology topology, Push push) {
+        return topology.isRecovering()
+                ? push.toBuilder()
+                        .setBesideRecovery(Recoveries.versionFloor(topology.epoch()))
+                        .build()
+                : push;
     }
 
     private static boolean mayPass(Throwable failure) {

@@ -25,7 +25,7 @@ import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 
 /**
- * Makes the directory and the shards agree, during a forced recovery, once both are closed to all other changes. It takes
+ * Makes the directory and the shards agree, during a forced recovery, once nobody else can change the {@link ClosedRows}. It takes
  * a bucket of ids at a time, gives each a {@link Verdict}, and has {@link Corrections} carry those out. It is done with a
  * bucket only when a look at it finds nothing to change.
  */

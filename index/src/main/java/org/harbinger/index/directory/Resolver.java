@@ -47,8 +47,7 @@ final class Resolver {
                 "the sensor keeps changing, or recovery is unfinished",
                 open -> directory
                         .rows(open, patience)
-                        .thenCompose(rows -> handover.finish(
-                                        rows.stream().filter(Row::hasIntent).toList(), patience)
+                        .thenCompose(rows -> handover.finish(rows, patience)
                                 .thenCompose(_ -> shards.details(
                                         rows.stream().filter(Resolver::isAtHome).toList(), withModels, patience))
                                 .thenApply(details -> compare(rows, details.iterator(), doubted))));

@@ -387,7 +387,7 @@ final class SensorWriter {
     private CompletableFuture<Set<String>> carryOut(List<Row> rows, Admission admission, Call call) {
         Topology topology = admission.topology();
         Patience patience = call.patience;
-        Handover.requireNoRecovery(topology);
+        new ClosedRows(topology).requireOpen(rows);
         patience.requireStillWanted();
         patience.arrival().noteSent();
         rows.stream()

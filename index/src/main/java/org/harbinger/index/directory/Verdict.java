@@ -21,6 +21,8 @@ record Verdict(
         @Nullable Sighting best) {
     enum Fate {
         AGREED,
+        /** The id is not closed, so its row is right. Only forced shards have copies that they should not. */
+        STRAYED,
         /** The shards are right, and only the row is behind. */
         RELEARNT,
         /** The row's intent is carried out. */
@@ -83,6 +85,14 @@ record Verdict(
     }
 
     static Verdict on(Row row, List<Sighting> sightings, Damage damage) {
+        ClosedRows closed = new ClosedRows(damage.map);
+        if (!closed.includes(row)) {
+            // Writers may be changing it, so the open shards' traces need not be of one moment.
+            List<Sighting> strays = sightings.stream()
+                    .filter(one -> one.isListed() && closed.includes(one.home()))
+                    .toList();
+            return new Verdict(row, strays, strays.isEmpty() ? Fate.AGREED : Fate.STRAYED, null);
+        }
         long traced = sightings.stream().mapToLong(Sighting::version).max().orElse(0);
         long removed = lastRemoval(row, sightings);
         boolean intends = row.hasIntent() && traced <= row.getEpoch() + 1;

@@ -6,6 +6,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.map.wire.ClusterEntry;
 import org.harbinger.index.map.wire.Entry;
 import org.harbinger.index.map.wire.Forced;
+import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.Outset;
 import org.harbinger.index.map.wire.Recovery;
 import org.harbinger.index.map.wire.Repairs;
@@ -68,14 +69,27 @@ public final class Recoveries {
         return Math.max(highestSeq + SEQ_LEAP, Math.min(MAX_SEQ, wallMillis * 1_000));
     }
 
-    /** The entries that begin a run in a new epoch. It takes over from any run that is unfinished. */
-    public static List<Entry> outset(Topology seen, Outset outset) {
-        return entries(seen, outset, cluster(seen, outset));
+    /** A cluster without an id is from 0.1.0, whose directory and shards may disagree until its first recovery. */
+    public static boolean mayDisagreeAnywhere(ClusterEntry cluster) {
+        return cluster.getId() == 0 && cluster.getEpoch() == 0;
+    }
+
+    /** No earlier than the start of the recovery of {@code epoch}, which is at least the second in which that began. */
+    public static long startMillis(long epoch) {
+        return 1_000 * (epoch + 1);
+    }
+
+    /** The entries that begin a run in a new epoch, and close the {@code stuck} groups. It takes over from any run that is unfinished. */
+    public static List<Entry> outset(Topology seen, Outset outset, List<GroupEntry> stuck) {
+        ClusterEntry.Builder cluster = cluster(seen, outset);
+        new ClosedParts(seen).widen(cluster, stuck);
+        return entries(seen, outset, cluster);
     }
 
     /** As {@link #outset}, for the entry that revives the map itself. Logs hold its input, so it must never change. */
     static List<Entry> outsetOfMap(Topology seen, Outset outset) {
         ClusterEntry.Builder cluster = cluster(seen, outset);
+        cluster.getRepairsBuilder().getRecoveryBuilder().clearScope();
         cluster.setSeqFloor(seqFloorAbove(cluster.getSeqFloor(), outset.getWallMs()));
         note(
                 cluster,

@@ -1,9 +1,12 @@
 package org.harbinger.index.shard;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Hold;
+import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Recover;
 import org.harbinger.index.shard.wire.Registration;
@@ -19,7 +22,9 @@ record Mending(ShardState state, Registrar registrar, Splitting splitting, Consu
             hold(step.getVersionFloor(), step.getHold());
         } else if (time.getRecovering() && step.getVersionFloor() == time.getVersionFloor()) {
             if (step.hasMend()) {
-                return mend(step.getMend());
+                return mend(step.getMend(), step.getRecoveredAtMs());
+            } else if (step.hasDropStrays()) {
+                return dropStrays(step.getDropStrays().getRowsList());
             } else if (step.hasFitToCell()) {
                 fit(step.getFitToCell());
             } else {
@@ -54,26 +59,44 @@ record Mending(ShardState state, Registrar registrar, Splitting splitting, Consu
         }
     }
 
-    private List<RowResult> mend(Place command) {
+    private List<RowResult> mend(Place command, long recoveredMillis) {
         List<Registration> fresh =
                 command.getRowsList().stream().filter(row -> !holds(row)).toList();
         fresh.forEach(row -> dropIfSealed(row.getId()));
         List<RowResult> results = registrar.place(command);
-        fresh.stream()
-                .filter(this::holds)
-                .forEach(row -> LostLedgers.distrust(
-                        state, state.table.slotOf(row.getId()), row.getCarried().getLastSeq(), false));
+        var outOfService = LostLedgers.outOfServiceBounds(state.table, recoveredMillis);
+        for (Registration row : fresh) {
+            if (holds(row)) {
+                int slot = state.table.slotOf(row.getId());
+                LostLedgers.distrust(state, slot, row.getCarried().getLastSeq(), false);
+                state.table.setOutOfServiceTime(slot, outOfService.getOrDefault(slot, TimeInterval.UNKNOWN));
+            }
+        }
         return results;
+    }
+
+    private List<RowResult> dropStrays(List<Leaver> strays) {
+        long change = state.table.change() + 1;
+        strays.stream()
+                .map(Leaver::getId)
+                .filter(id -> state.table.slotOf(id) != SensorTable.NO_SLOT)
+                .forEach(id -> drop(id, change));
+        state.table.publish(change);
+        return Collections.nCopies(strays.size(), RowResult.getDefaultInstance());
     }
 
     /** An id has one slot, so a copy beyond the shard's range must make way. What it carried is in the command. */
     private void dropIfSealed(String id) {
         int slot = state.table.slotOf(id);
         if (slot != SensorTable.NO_SLOT && !state.isWritable(state.table.cell(slot))) {
-            state.retire(slot, state.table.change() + 1);
-            state.openCharges.remove(id);
-            state.unanchored.remove(id);
+            drop(id, state.table.change() + 1);
         }
+    }
+
+    private void drop(String id, long change) {
+        state.retire(state.table.slotOf(id), change);
+        state.openCharges.remove(id);
+        state.unanchored.remove(id);
     }
 
     private boolean holds(Registration row) {

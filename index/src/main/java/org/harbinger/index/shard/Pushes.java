@@ -81,7 +81,8 @@ final class Pushes {
     private static PushFate apply(ShardState state, Push push, long nowMillis) {
         SensorTable table = state.table;
         int slot = table.slotOf(push.getId());
-        if (!state.owns(slot) || state.time.getRecovering()) {
+        boolean mayBeClosed = state.time.getRecovering() && push.getBesideRecovery() != state.time.getVersionFloor();
+        if (!state.owns(slot) || mayBeClosed) {
             return PushFate.PUSH_FATE_NOT_HERE;
         }
         if (!push.getGateway().isEmpty() && !push.getGateway().equals(table.gatewayId(slot))) {

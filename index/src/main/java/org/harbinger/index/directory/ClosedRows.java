@@ -1,0 +1,42 @@
+package org.harbinger.index.directory;
+
+import java.util.List;
+import org.harbinger.index.calls.Patience;
+import org.harbinger.index.directory.wire.Home;
+import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.map.ClosedParts;
+import org.harbinger.index.map.Topology;
+
+/**
+ * Divides the ids between a forced recovery and everyone else. An id is closed while its partition of the directory, its
+ * shard, or the shard that it is moving to is among the {@link ClosedParts}. Only the {@link Reconciler} changes a closed id's
+ * row, and it changes no other.
+ */
+record ClosedRows(ClosedParts parts) {
+    static final String RECOVERING = "a forced recovery has not finished";
+
+    ClosedRows(Topology map) {
+        this(new ClosedParts(map));
+    }
+
+    boolean includes(Row row) {
+        Topology map = parts.map();
+        return map.isRecovering()
+                && (parts.includesPartition(DirectoryCalls.partitionOf(
+                                row.getId(), map.directoryGroups().size()))
+                        || (row.hasHome() && includes(row.getHome()))
+                        || (row.getIntent().hasTarget()
+                                && includes(row.getIntent().getTarget())));
+    }
+
+    boolean includes(Home home) {
+        return parts.includesPlace(home.getKind(), home.getCell());
+    }
+
+    /** Fails in a way that is repeated if any of {@code rows} is closed, or everything is. */
+    void requireOpen(List<Row> rows) {
+        if (parts.isEverything() || rows.stream().anyMatch(this::includes)) {
+            throw Patience.notYet(RECOVERING);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package org.harbinger.index;
+
+import org.harbinger.api.Query;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.GroupEntry;
+
+/**
+ * A loss of servers that strands some groups of three, but not the map.
+ *
+ * @param holders those of one group; all but the first {@code survivors} are lost
+ */
+record StrandedGroups(Topology map, List<String> holders, int survivors) {
+    /** Picks such a loss at random, among those that pass {@code test}. */
+    static StrandedGroups any(TestCluster cluster, int survivors, Random random, Predicate<StrandedGroups> test) {
+        Topology map = cluster.node().topology();
+        List<StrandedGroups> losses = new ArrayList<>();
+        for (GroupEntry group : map.groups()) {
+            for (int turn = 0; turn < group.getMembersCount(); turn++) {
+                List<String> holders = new ArrayList<>(group.getMembersList());
+                Collections.rotate(holders, turn);
+                losses.add(new StrandedGroups(map, holders, survivors));
+            }
+        }
+        losses.removeIf(loss -> loss.includesTheMap() || !test.test(loss));
+        return losses.get(random.nextInt(losses.size()));
+    }
+
+    List<String> lost() {
+        return holders.subList(survivors, holders.size());
+    }
+
+    /** A split cuts at a sensor's own cell, so even the smallest area around that one touches two shards. */
+    boolean touches(Query query) {
+        Cells.Footprint footprint = new Cells.Footprint(query.area());
+        return map.shardsOf(query.kind()).stream()
+                .anyMatch(shard -> includes(shard.members()) && footprint.touches(shard.fromCell(), shard.toCell()));
+    }
+
+    boolean isOnItsHolders(Sensor sensor) {
+        return holders.containsAll(holdersOf(sensor));
+    }
+
+    /** Whether a server is all that is left of some group. */
+    boolean isNeededByAGroup(String server) {
+        return map.groups().stream()
+                .map(GroupEntry::getMembersList)
+                .anyMatch(members -> includes(members) && members.contains(server));
+    }
+
+    boolean includesTheMap() {
+        return includes(map.membersOf(Topology.MAP_GROUP));
+    }
+
+    boolean includesAPartition() {
+        return map.directoryGroups().stream().anyMatch(partition -> includes(partition.getMembersList()));
+    }
+
+    private List<String> holdersOf(Sensor sensor) {
+        return map.shardAt(sensor.kind(), Cells.of(sensor.lat(), sensor.lon())).members();
+    }
+
+    private boolean includes(List<String> members) {
+        return members.stream().filter(lost()::contains).count() >= 2;
+    }
+}
