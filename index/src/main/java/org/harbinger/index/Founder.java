@@ -32,8 +32,6 @@ import org.harbinger.index.placement.PlacementDraft;
 final class Founder {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-    private static final long LISTEN_NANOS = 3_000_000_000L;
-
     private final Replicas replicas;
     private final Roster roster;
     private final Versions versions;
@@ -60,7 +58,7 @@ final class Founder {
             return Futures.done();
         }
         // A server without seeds can learn that it was wiped only from the cluster that calls it.
-        return Futures.after(map.loop(), founders.size() == 1 ? LISTEN_NANOS : 0)
+        return Futures.after(map.loop(), founders.size() == 1 ? MapWatch.LISTEN_NANOS : 0)
                 .thenCompose(_ -> Futures.each(founders, this::consult))
                 .thenCompose(replies -> {
                     if (map.topology().version() > 0) {

@@ -127,8 +127,7 @@ class LocalRecoveryTest {
                 new Random(1),
                 loss -> !loss.includesAPartition() && sensors.stream().anyMatch(loss::isOnItsHolders));
         inside = sensors.stream().filter(stranded::isOnItsHolders).toList();
-        elsewhere =
-                sensors.stream().filter(one -> !stranded.touches(at(one))).toList();
+        elsewhere = sensors.stream().filter(one -> !stranded.touches(at(one))).toList();
     }
 
     private void whileTheSurvivorLags(Runnable write) {

@@ -1,11 +1,11 @@
 package org.harbinger.index;
 
-import org.harbinger.api.Query;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.map.Topology;

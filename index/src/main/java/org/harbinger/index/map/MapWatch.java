@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * leader that hangs, so a leader with a change calls in the servers that have not polled it lately.
  */
 public final class MapWatch {
+    /** A running cluster calls a server of its own that has started within this time. */
+    public static final long LISTEN_NANOS = 3_000_000_000L;
+
     private static final long HOLD_NANOS = 2_000_000_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     /** Lets a burst of changes share one reply. */
@@ -57,6 +60,9 @@ public final class MapWatch {
 
     /** When each server last polled this one as the leader, or was called in; owned by the loop. */
     private final Map<String, Long> servedNanos = new HashMap<>();
+
+    /** The same for polls alone. */
+    private final Map<String, Long> polledNanos = new HashMap<>();
 
     /** Only the last poll is followed by another; owned by the loop. */
     private long polls;
@@ -97,6 +103,7 @@ public final class MapWatch {
 
     public void start() {
         loop.execute(this::poll);
+        loop.repeat(IDLE_GAP_NANOS, this::callOnSilentServers);
         absence.start();
         if (map.topology().version() == 0) {
             askUntilJoined(LEAST_GAP_NANOS);
@@ -182,6 +189,21 @@ public final class MapWatch {
         }
     }
 
+    /** One may be back on a folder that does not know of any other server. The voters hear from their leader anyway. */
+    private void callOnSilentServers() {
+        if (!self.name().equals(localLeader())) {
+            return;
+        }
+        List<String> voters = soundVoters();
+        long nowNanos = clock.monotonicNanos();
+        polledNanos.values().removeIf(nanos -> nowNanos - nanos > TIMEOUT.toNanos());
+        for (String server : map.topology().serverNames()) {
+            if (!voters.contains(server) && !polledNanos.containsKey(server)) {
+                rpc.send(server, Service.MAP_CHANGED.number(), ByteString.EMPTY);
+            }
+        }
+    }
+
     private void turnTo(String leader) {
         if (polls > 0 && localLeader() == null) {
             reportedLeader = leader;
@@ -256,6 +278,7 @@ public final class MapWatch {
             boolean asLeader = watch.getWait() && self.name().equals(leader());
             if (asLeader) {
                 servedNanos.put(from, clock.monotonicNanos());
+                polledNanos.put(from, clock.monotonicNanos());
             } else if (watch.getWait()) {
                 servedNanos.remove(from);
             }

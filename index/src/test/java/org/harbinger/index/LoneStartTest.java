@@ -1,0 +1,45 @@
+package org.harbinger.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Sensor;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A cluster grew from one server, which has no seeds. That server returns on a copy of its disk from when it was alone. */
+class LoneStartTest {
+    private final TestCluster cluster = new TestCluster(3, 1);
+
+    @ParameterizedTest(name = "{0} servers, a stop of {1} s, of all: {2}")
+    @CsvSource({"3,0,false", "3,10,false", "3,40,false", "5,10,false", "5,40,false", "3,40,true", "5,40,true"})
+    void shouldRejoinItsClusterAndNeverLeadASecondOne(int servers, int stopSeconds, boolean allStop) {
+        cluster.register(20);
+        cluster.runSeconds(1);
+        SimDisk.Image whenAlone = cluster.machine("s0").disk().copy();
+        IntStream.range(1, servers).forEach(n -> cluster.start("s" + n));
+        cluster.runSeconds(60);
+        cluster.settle();
+        List<Sensor> sensors = cluster.register(21);
+        List<String> stopped = allStop ? cluster.running() : List.of("s0");
+        stopped.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s0").disk().restore(whenAlone);
+        cluster.runSeconds(stopSeconds);
+
+        stopped.forEach(cluster::start);
+
+        for (int look = 0; look < 50; look++) {
+            cluster.sim.runFor(Duration.ofMillis(200));
+            Answer answer = cluster.search("s0", TestCluster.everything());
+            assertThat(!answer.complete() || answer.rows().size() == sensors.size())
+                    .as("a complete answer has every sensor")
+                    .isTrue();
+        }
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+}
