@@ -21,3 +21,5 @@ the budgets, but if one of the two disks were an old copy, the group would go on
 
 **Outcome with more servers.** Groups of four and five [go on beside one silent voter](five-voters.md), so the first case is closed from four servers on, and the second from five. `FiveVotersTest` and `FiveCopiesTest` check that.
 Both stay open for groups of three.
+
+With [control seats](control-seats.md), the same holds if the restart is a power cut, or if the map still lists two dead servers for the group. `ControlSeatsTest` has both.

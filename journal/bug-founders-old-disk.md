@@ -1,4 +1,4 @@
-# A founder's old disk starts a second cluster (open)
+# A founder's old disk starts a second cluster (narrowed)
 
 **How it showed.** An independent check of [the blank replica's fix](bug-blank-learner-claims-loss.md) grew a cluster from one server, stopped the founder, and put back
 a copy of its folder from when it was alone. That is one old disk, which the guarantees allow. The founder then gave complete answers without a later sensor,
@@ -18,4 +18,10 @@ Whether it rejoins then seems to depend on who reaches it first.
 **Options, none tried.** The founder could ask its seeds before it leads alone, which does not help if it is its own only seed. A mark beside the credentials could
 record that the cluster has grown. And a server could stop serving when a member with a later membership contacts it.
 
-**Test.** `FoundersOldDiskTest` is expected to fail.
+**Fix.** The cause was as guessed. A server whose map names no other now listens for 3 s before it leads. Its seeds are greeted in that time, and the map's leader now calls every silent server once a second.
+Anyone who is heard becomes a witness, and tells it that its membership is out of date. A cluster of one pays for that with 3 s at each restart.
+`LoneStartTest` covers three and five servers, stops of 0 to 40 s, and a power cut of all. The first case of `FoundersOldDiskTest` now passes.
+
+**Still open.** If no other server is running and reachable in those 3 s, the founder goes on alone, and stays a second cluster. Its files and messages are then those of a real cluster of one.
+Waiting for silent seeds would help a founder that has some, but would bring back [the lone server that waits for an unused seed](bug-unused-seeds-strand-the-map.md). The second case of `FoundersOldDiskTest` is expected to fail.
+To avoid it, delete copies of the folder from before the cluster grew.

@@ -39,3 +39,5 @@ A simulated folder made of the files that were set aside opened, and after a rec
 **Checked.** A tester wrote off two of three real servers that had dropped the third, and started them while it was away, with one's `map.cache` damaged. In that one run they waited and refused a write, and both sensors were there once the survivor was back. A survivor that had been replaced was not tried.
 
 **Cost.** A power cut beside a dead server that held the map, and was not removed, needs one command.
+
+**Since [control seats](control-seats.md),** three or more lost servers no longer wait for a survivor that they had replaced. They go on as the old cluster, which refuses the new token. Both tests now write with that token.

@@ -32,3 +32,6 @@ only that old can hide it. The same command now ends that wait without a second 
 A tester then saw the command end it in 8 s, with all 513 ids right (1 run).
 
 **Cost.** One small synced file every 5 s, on three servers.
+
+**Outcome.** [Control seats](control-seats.md) closed it, and replaced the list of idle servers. The map now goes on if most of all servers answer, so two absent ones of five no longer matter, and the expected failure passes.
+The two runs above have three absent servers of six, and both still wait.

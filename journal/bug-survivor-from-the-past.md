@@ -105,3 +105,8 @@ It only reads the status or the settings with them, and never forces anything wi
 - A key that was revoked before the loss got a 401 at every step, and a good key a 200.
 
 **The changed tests.** The two former expected failures, and the test with read-only credentials, now require less: only that nothing is acknowledged to the *new* token. That is what the design promises, and the limit is stated above.
+
+## Since control seats
+
+`recovered-NAME` is gone. A recovery from a minority now [makes a new cluster](control-seats.md), which assumes that the old one runs. So case 1 has joined the others: only the token protects its writes.
+In exchange, the budgets are no longer spent twice in any of them, unless the operator has said that the old cluster has stopped.

@@ -34,7 +34,7 @@ Each lookup showed the newest value under a higher `seq`. An app's key, another 
 Bad lines were refused one by one with their cause: a quoted, null or infinite value, a time with no zone, a number for a time, and a member given twice. A byte order mark and CRLF were read. 158 more pushes held while their kind was split and the map's leader paused. After a forced recovery the push key was refused, and `seq` rose.
 
 **The first value after a restore was lost** if its sensor was out of service. It was acknowledged as `unchanged`, and the sensor stayed unchecked until its second push. A restore made the time of every "out of service" unknown, so no value could be shown to be later.
-That happened in a running cluster too, and again when a gateway was resumed. The time is now "no later than the restore". A value from before that still gives way, since it may be a replay. A forced recovery lost the first value in the same way, and now keeps such a bound too, except for a sensor that it must place again.
+That happened in a running cluster too, and again when a gateway was resumed. The time is now "no later than the restore". A value from before that still gives way, since it may be a replay. A forced recovery lost the first value in the same way, and now keeps such a bound too. A sensor that it must place again got one only later (`LocalRecoveryTest`).
 
 **A repeat followed its id to another place.** A push dated 4 s ahead was taken, the sensor was removed and registered elsewhere, and the repeat was then dated by its second arrival. It was a predicted match at the new place.
 A tombstone now keeps the time of the last push, but only while that is in the future. Keeping it always would drop the replays that refill a sensor which is restored, or registered again in the same place.

@@ -35,7 +35,7 @@ no mark is left. Where a shard and directory rows were lost together nothing nam
 interrupted and overlapping runs. Its first 80 seeds found three faults in this design: a parting that kept a backup out, a sealed copy that blocked its own
 sensor's return, and a refusal that halted the map's leader.
 
-**Cost.** The registry is closed for the whole recovery, also where nothing was stuck: about two seconds then, and a pass over all sensors. With stuck groups it is
+**Cost.** Until recoveries [became local](local-recovery.md), and still if the map is forced, the registry is closed for the whole recovery, also where nothing was stuck: about two seconds then, and a pass over all sensors. With stuck groups it is
 usually 5 to 35 s in the simulation, and [30 s pass first](bug-lost-server-returns.md) if the map has lost two servers. Versions take eight
 bytes a sensor afterwards, in place of one, and change numbers in forced shards too. Group ids have 13 digits.
 

@@ -27,10 +27,21 @@ class FoundersOldDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replica whose disk says that it is the only voter asks nobody, and leads a second cluster",
-            withExceptions = AssertionError.class)
     void shouldGiveNoCompleteAnswerThatLacksALaterSensor() {
+        assertNoWrongAnswerAfterItsStart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "while nobody calls it, the founder sees exactly what a cluster of one sees after a restart",
+            withExceptions = AssertionError.class)
+    void shouldGiveNoneWhileTheOthersAreDownEither() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        assertNoWrongAnswerAfterItsStart();
+    }
+
+    private void assertNoWrongAnswerAfterItsStart() {
         cluster.start("s0");
         cluster.runSeconds(20);
 

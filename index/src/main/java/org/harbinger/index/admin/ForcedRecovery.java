@@ -40,7 +40,6 @@ import org.harbinger.index.map.wire.Forced;
 import org.harbinger.index.map.wire.GroupEntry;
 import org.harbinger.index.map.wire.Outset;
 import org.harbinger.index.placement.GroupRole;
-import org.harbinger.index.placement.MapHolders;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.runtime.Host;
@@ -417,8 +416,7 @@ final class ForcedRecovery {
 
     /** Enters the stuck groups as forced, raises the floor of numbers, and replaces the groups that are wholly gone. */
     private List<Entry> writeOff(Topology seen, Findings found) {
-        ClusterEntry.Builder cluster =
-                Recoveries.heldBy(epoch, seen).clearMapHolders().addAllMapHolders(MapHolders.of(seen));
+        ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
         for (GroupEntry group : found.stuck()) {
             GroupEntry now = seen.group(group.getId());
             if (found.isGone(group) && now != null && !now.equals(group)) {
