@@ -191,11 +191,11 @@ public final class MapWatch {
 
     /** One may be back on a folder that does not know of any other server. The voters hear from their leader anyway. */
     private void callOnSilentServers() {
-        if (!self.name().equals(localLeader())) {
-            return;
+        long nowNanos = clock.monotonicNanos();
+        if (!self.name().equals(localLeader()) || nowNanos - map.ledSinceNanos() < TIMEOUT.toNanos()) {
+            return; // A new leader has yet to be polled by anyone.
         }
         List<String> voters = soundVoters();
-        long nowNanos = clock.monotonicNanos();
         polledNanos.values().removeIf(nanos -> nowNanos - nanos > TIMEOUT.toNanos());
         for (String server : map.topology().serverNames()) {
             if (!voters.contains(server) && !polledNanos.containsKey(server)) {

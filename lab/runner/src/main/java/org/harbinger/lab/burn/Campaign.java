@@ -79,8 +79,9 @@ public final class Campaign {
         row[1] += Math.min(1, steps.forced());
         row[2] += Math.min(1, steps.waits());
         row[3] += steps.forced() + steps.waits() == 0 ? 1 : 0;
-        if (steps.forced() > 0 && result.servers() >= Replicas.LARGEST_SIZE) {
-            out.println("seed " + result.seed() + " forced a recovery on " + result.servers() + " servers");
+        if (steps.forced() + steps.waits() > 0 && result.servers() >= Replicas.LARGEST_SIZE) {
+            String step = steps.forced() > 0 ? " forced a recovery" : " waited for the operator";
+            out.println("seed " + result.seed() + step + " on " + result.servers() + " servers");
         }
     }
 
