@@ -1,5 +1,8 @@
 package org.harbinger.index;
 
+import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.RequestArrival.Terms;
+import org.harbinger.index.calls.RequestArrival;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -157,8 +160,11 @@ class PushedReadingsTest {
             String victim = "s" + round % 3;
             IndexNode survivor = cluster.node("s" + (round + 1) % 3);
 
-            CompletableFuture<?> moved = survivor.registry()
-                    .put(dock("d" + random.nextInt(sensors.size()), 51.5 + random.nextDouble(0.00008)));
+            // Without a ticket, a write that closely follows another may be refused while the map's leader changes.
+            String ticket = cluster.await(survivor.registry().tickets(1)).getFirst();
+            Sensor mover = dock("d" + random.nextInt(sensors.size()), 51.5 + random.nextDouble(0.00008));
+            CompletableFuture<?> moved = new RequestArrival(survivor.clock(), 0, null, new Terms(ticket, 1, Precondition.NONE))
+                    .during(() -> survivor.registry().put(mover));
             CompletableFuture<BulkResult> pushed = survivor.registry().push(readings, "");
             CompletableFuture<BulkResult> repeated = survivor.registry().push(earlier, "");
             cluster.sim.runFor(Duration.ofMillis(random.nextInt(30)));
