@@ -496,7 +496,8 @@ paths:
       summary: Go on without servers that are lost for good
       description: >-
         Stop them first. Writes that only they held are lost, and the affected budgets count as spent. Until it has
-        finished, no answer is complete and requests about sensors wait. If it fails, send it again. With no lost
+        finished, answers that touch a stuck shard are incomplete, and requests about the sensors of stuck groups wait. If the map
+        is stuck, that holds for all of them. If it fails, send it again. With no lost
         servers, it also ends a wait after a power cut when the status says so, and then forces and loses nothing.
         If the map itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
         such a request gets a 409 that names `new_token`, and forces nothing. Save the token before you send it. Until the

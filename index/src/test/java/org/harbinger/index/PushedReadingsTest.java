@@ -1,8 +1,5 @@
 package org.harbinger.index;
 
-import org.harbinger.index.calls.Precondition;
-import org.harbinger.index.calls.RequestArrival.Terms;
-import org.harbinger.index.calls.RequestArrival;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -18,6 +15,9 @@ import org.harbinger.api.Label;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Registered;
 import org.junit.jupiter.api.Test;
@@ -163,7 +163,8 @@ class PushedReadingsTest {
             // Without a ticket, a write that closely follows another may be refused while the map's leader changes.
             String ticket = cluster.await(survivor.registry().tickets(1)).getFirst();
             Sensor mover = dock("d" + random.nextInt(sensors.size()), 51.5 + random.nextDouble(0.00008));
-            CompletableFuture<?> moved = new RequestArrival(survivor.clock(), 0, null, new Terms(ticket, 1, Precondition.NONE))
+            CompletableFuture<?> moved = new RequestArrival(
+                            survivor.clock(), 0, null, new Terms(ticket, 1, Precondition.NONE))
                     .during(() -> survivor.registry().put(mover));
             CompletableFuture<BulkResult> pushed = survivor.registry().push(readings, "");
             CompletableFuture<BulkResult> repeated = survivor.registry().push(earlier, "");

@@ -83,8 +83,8 @@ public interface Admin {
     /**
      * The explicit way on when groups have lost their majority: each goes on from its most complete replica that can be
      * reached, without {@code lostServers}, which must be stopped. Writes that only those held are lost. The affected
-     * budgets count as spent and sequence numbers jump ahead. Until it ends the registry waits and no
-     * answer is complete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
+     * budgets count as spent and sequence numbers jump ahead. Until it ends, writes to the stuck groups wait and
+     * their answers are incomplete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
      *
      * <p>With no lost servers, it is also the operator's word to a map that waits only because it may have gone on somewhere
      * else. That call forces nothing, and where nothing is wrong it does nothing.
