@@ -54,4 +54,5 @@ Its first form failed on one sensor that lay exactly on a shard's edge, whose qu
 - A restore still makes every answer incomplete while it runs, and counts every budget as spent, even if it fills one shard.
 - A recovery still ends every ticket and cursor from before it, and holds back splits, listings of the registry and backups.
 - The loss keeps the areas of all the shards that were forced, and not only of those that lack sensors.
+- A write that changes a sensor's share of a device waits for the whole recovery, since the shares are counted again after it.
 - A bulk write waits as a whole if one of its rows is closed.

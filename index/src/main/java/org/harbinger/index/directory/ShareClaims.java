@@ -100,10 +100,11 @@ final class ShareClaims {
 
     /**
      * Claims the share of every registered sensor. No partition grants another claim until that is done, so none is missed. It outlasts
-     * the write that starts it, and the next write starts it again if it fails.
+     * the write that starts it, and the next write starts it again if it fails. It waits for the recovery to end, since
+     * a partition that was lost has no rows until then.
      */
     private synchronized void startRecount(Topology topology) {
-        if (recounting.isDone()) {
+        if (recounting.isDone() && !topology.isRecovering()) {
             recounting = Futures.inTurn(topology.directoryGroups(), group -> recount(group.getDirectoryPartition(), 0))
                     .thenCompose(_ -> directory.commitEverywhere(
                             ShareCommand.newBuilder()
