@@ -5,6 +5,9 @@ package org.harbinger.api;
  * processor waits for those lines together, where the loop that needs them would wait for one after another.
  */
 public final class Prefetch {
+    /** The size of a cache line. */
+    public static final int LINE_BYTES = 64;
+
     private static final long UNLIKELY_SUM = 0x5DEE_CE66L;
 
     private Prefetch() {}

@@ -104,6 +104,25 @@ public final class RowTile {
         return HEADER_BYTES + 2L * idBytes + (long) (Integer.BYTES + STRIDE * Long.BYTES + USUAL_TEXT_BYTES) * size;
     }
 
+    /** Starts loading the ids and numbers of some tiles from memory. */
+    public static void prefetch(RowTile[] tiles) {
+        long loaded = 0;
+        // The lengths first, since each loop below must wait for one.
+        for (RowTile tile : tiles) {
+            loaded += tile.idText.length + tile.idStarts.length + tile.cells.length;
+        }
+        for (RowTile tile : tiles) {
+            loaded += tile.idStarts[tile.size / 2];
+            for (int at = 0; at < tile.idBytes; at += Prefetch.LINE_BYTES) {
+                loaded += tile.idText[at];
+            }
+            for (int at = 0; at < tile.cells.length; at += Prefetch.LINE_BYTES / Long.BYTES) {
+                loaded += tile.cells[at];
+            }
+        }
+        Prefetch.use(loaded);
+    }
+
     void clear() {
         size = 0;
         idBytes = 0;

@@ -9,6 +9,7 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
+import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 
 /** The binary form of an answer, in both directions. wire/README.md gives the layout. */
@@ -52,23 +53,25 @@ final class BinarySyntax extends FramedSyntax {
 
     @Override
     void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
+        RowTile tile = rows.tile(row);
+        int index = rows.indexInTile(row);
         if (!aged.get(row)) {
             aged.set(row);
             ages.reserve(Integer.BYTES);
             ages.putInt(rows.ageSeconds(row));
         }
         Label label = rows.label(row);
-        boolean hasReading = rows.hasReading(row);
+        boolean hasReading = tile.seq(index) != 0;
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
         int at = startRow(out, rows, row, label.ordinal() | reason | (hasReading ? HAS_READING : 0));
         byte[] bytes = out.array();
-        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lat(row)));
-        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lon(row)));
+        at = putLong(bytes, at, Double.doubleToRawLongBits(tile.lat(index)));
+        at = putLong(bytes, at, Double.doubleToRawLongBits(tile.lon(index)));
         at = putInt(bytes, at, Float.floatToRawIntBits((float) rows.distanceMeters(row)));
         if (hasReading) {
-            at = putLong(bytes, at, Double.doubleToRawLongBits(rows.value(row)));
-            at = putLong(bytes, at, rows.seq(row));
-            at = putLong(bytes, at, rows.takenAtMillis(row));
+            at = putLong(bytes, at, Double.doubleToRawLongBits(tile.value(index)));
+            at = putLong(bytes, at, tile.seq(index));
+            at = putLong(bytes, at, tile.takenAtMillis(index));
         }
         out.resize(label == Label.VERIFIED_MATCH ? putInt(bytes, at, (int) verifiedForMillis) : at);
         if (shown.hasTexts()) {
@@ -84,8 +87,9 @@ final class BinarySyntax extends FramedSyntax {
         byte[] bytes = out.array();
         int at = out.size();
         bytes[at] = (byte) flags;
-        bytes[at + 1] = (byte) rows.idBytes(row);
-        return putInt(bytes, rows.copyId(row, bytes, at + 2), Float.floatToRawIntBits(rows.probability(row)));
+        int idEnd = rows.copyId(row, bytes, at + 2);
+        bytes[at + 1] = (byte) (idEnd - (at + 2));
+        return putInt(bytes, idEnd, Float.floatToRawIntBits(rows.probability(row)));
     }
 
     private static int putInt(byte[] bytes, int at, int value) {

@@ -8,16 +8,16 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
-import org.harbinger.api.Prefetch;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Reason;
 import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 import org.harbinger.api.WireNames;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one answer's rows as JSON objects or GeoJSON features, each with a comma after it. It copies runs of {@link TileText}, and
- * writes what depends on the query between them. It works in batches, so that it waits for memory once for many rows.
+ * writes what depends on the query between them.
  */
 final class JsonRows {
     private static final int MAX_ROW_BYTES = 768 + 2 * TileText.MOST_ID_BYTES;
@@ -58,17 +58,10 @@ final class JsonRows {
     private final int mostRowBytes;
     private final TileText speller = new TileText();
 
-    // For each row of the batch, the text that has its runs, and where they are.
-    private final byte[][] texts;
-    private final long[] layouts;
-
-    JsonRows(boolean geo, Projection shown, Rows rows) {
+    JsonRows(boolean geo, Projection shown) {
         this.geo = geo;
         this.fieldBits = shown.fieldBits() & ~(geo ? LAT_BIT | LON_BIT : 0);
         this.mostRowBytes = MAX_ROW_BYTES + (shown.hasTexts() ? MAX_TEXTS_BYTES : 0);
-        this.texts = new byte[Math.min(rows.size(), TileText.MOST_ROWS)][];
-        this.layouts = new long[texts.length];
-        TileText.prefetchIds(rows.sharedTiles());
     }
 
     private boolean shows(int fieldBit) {
@@ -81,97 +74,80 @@ final class JsonRows {
                 .toArray(Literal[]::new);
     }
 
-    /** Finds the text of each row of a batch. A row that is in no shared tile is spelt now, as far as it is needed. */
-    private void findTexts(Rows rows, int[] order, int from, int count, boolean onlyIds) {
-        byte[] scratch = TileText.scratch();
-        int spelt = 0;
-        for (int n = findKept(rows, order, from, 0, count); n < count; n = findKept(rows, order, from, n, count)) {
-            RowTile tile = rows.tile(order[from + n]);
-            if (tile.isShared()) {
-                tile.keepText(speller.spell(tile));
-                continue;
-            }
-            int index = rows.indexInTile(order[from + n]);
-            long layout = TileText.spellId(tile, index, scratch, spelt);
-            spelt = TileText.idEnd(layout);
-            if (!onlyIds) {
-                layout |= speller.spellPlaceAndReading(tile, index, scratch, spelt);
-                spelt = TileText.readingEnd(layout);
-            }
-            texts[n] = scratch;
-            layouts[n++] = layout;
-        }
-    }
-
-    /** Does that, from the batch's row {@code first} on, while tiles have their text. Returns the row at which it stopped. */
-    private int findKept(Rows rows, int[] order, int from, int first, int count) {
-        for (int n = first; n < count; n++) {
-            int row = order[from + n];
-            byte[] text = rows.tile(row).text();
-            if (text == null) {
-                return n;
-            }
-            texts[n] = text;
-            layouts[n] = TileText.layout(text, rows.indexInTile(row));
-        }
-        return count;
-    }
-
     /** See {@link AnswerSyntax#rejected}. */
     int rejected(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes) {
-        int count = Math.min(to - from, texts.length);
-        findTexts(rows, order, from, count, true);
-        out.reserve(count * (TileText.MOST_ID_BYTES + 32) + TileText.SPARE_BYTES);
+        out.reserve(mostRowBytes);
         byte[] json = out.array();
+        int lastStart = Math.min(untilBytes - 1, json.length - mostRowBytes);
         int at = out.size();
-        int n = 0;
-        for (; n < count && at < untilBytes; n++) {
-            at = TileText.copyId(texts[n], layouts[n], json, ID.write(json, at));
-            at = END.write(json, probability(json, at, rows.probability(order[from + n])));
+        int next = from;
+        for (; next < to && at <= lastStart; next++) {
+            int row = order[next];
+            RowTile tile = rows.tile(row);
+            at = id(json, ID.write(json, at), tile, rows.indexInTile(row), speller.of(tile));
+            at = END.write(json, probability(json, at, rows.probability(row)));
         }
         out.resize(at);
-        return from + n;
+        return next;
     }
 
     /** See {@link AnswerSyntax#candidates}. */
     int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos) {
-        int count = Math.min(to - from, texts.length);
-        findTexts(rows, order, from, count, false);
-        long loaded = 0;
-        for (int n = 0; n < count; n++) {
-            loaded += TileText.prefetchPlaceAndReading(texts[n], layouts[n]);
+        out.reserve(mostRowBytes);
+        byte[] json = out.array();
+        int lastStart = Math.min(untilBytes - 1, json.length - mostRowBytes);
+        int at = out.size();
+        int next = from;
+        for (; next < to && at <= lastStart; next++) {
+            at = candidate(json, at, rows, order[next], arrivedNanos);
         }
-        Prefetch.use(loaded);
-        int n = 0;
-        for (; n < count && out.size() < untilBytes; n++) {
-            out.reserve(mostRowBytes);
-            out.resize(candidate(out.array(), out.size(), rows, order[from + n], texts[n], layouts[n], arrivedNanos));
-        }
-        return from + n;
+        out.resize(at);
+        return next;
     }
 
-    private int candidate(byte[] json, int start, Rows rows, int row, byte[] text, long layout, long arrivedNanos) {
-        int at = geo ? feature(json, start, text, layout) : start;
-        at = TileText.copyId(text, layout, json, ID.write(json, at));
+    private int candidate(byte[] json, int start, Rows rows, int row, long arrivedNanos) {
+        RowTile tile = rows.tile(row);
+        int index = rows.indexInTile(row);
+        byte[] text = speller.of(tile);
+        int at = geo ? feature(json, start, tile, index, text) : start;
+        at = id(json, ID.write(json, at), tile, index, text);
         at = label(json, at, rows, row, arrivedNanos);
         at = probability(json, at, rows.probability(row));
         if (shows(AGE_S_BIT) && rows.ageSeconds(row) != Rows.NO_AGE) {
             at = JsonText.integer(json, AGE.write(json, at), rows.ageSeconds(row));
         }
-        at = TileText.copyPlace(text, layout, shows(LAT_BIT), shows(LON_BIT), json, at);
+        at = place(json, at, tile, index, text);
         double distanceMeters = rows.distanceMeters(row);
         if (shows(DISTANCE_M_BIT) && !Double.isNaN(distanceMeters)) {
             at = JsonText.twoPlaces(json, DISTANCE.write(json, at), (long) (distanceMeters * 100));
         }
-        at = shows(READING_BIT) ? TileText.copyReading(text, layout, json, at) : at;
+        at = shows(READING_BIT) ? reading(json, at, tile, index, text) : at;
         at = shows(NAME_BIT | ATTRIBUTES_BIT) ? nameAndAttributes(json, at, rows, row) : at;
         return END.write(json, geo ? character(json, at, '}') : at);
     }
 
+    private static int id(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
+        return text == null
+                ? TileText.spellId(tile, index, json, at)
+                : TileText.copyId(text, TileText.layout(text, index), json, at);
+    }
+
+    private int place(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
+        return text == null
+                ? speller.spellPlace(tile, index, shows(LAT_BIT), shows(LON_BIT), json, at)
+                : TileText.copyPlace(text, TileText.layout(text, index), shows(LAT_BIT), shows(LON_BIT), json, at);
+    }
+
+    private static int reading(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
+        return text == null
+                ? TileText.spellReading(tile, index, json, at)
+                : TileText.copyReading(text, TileText.layout(text, index), json, at);
+    }
+
     /** A feature, up to its properties. */
-    private static int feature(byte[] json, int start, byte[] text, long layout) {
-        int at = TileText.copyId(text, layout, json, FEATURE.write(json, start));
-        at = TileText.copyCoordinates(text, layout, json, JsonText.raw(json, at, GEOMETRY));
+    private int feature(byte[] json, int start, RowTile tile, int index, byte @Nullable [] text) {
+        int at = id(json, FEATURE.write(json, start), tile, index, text);
+        at = speller.coordinates(tile, index, text, json, JsonText.raw(json, at, GEOMETRY));
         return PROPERTIES.write(json, at);
     }
 

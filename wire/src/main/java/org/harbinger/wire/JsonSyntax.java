@@ -28,12 +28,12 @@ final class JsonSyntax implements AnswerSyntax {
     private final String linkPrefix;
     private int rowCount;
 
-    JsonSyntax(Format format, Query query, Rows rows, String linkPrefix) {
+    JsonSyntax(Format format, Query query, String linkPrefix) {
         this.linkPrefix = linkPrefix;
         this.geo = format == Format.GEOJSON;
         this.query = query;
         this.shown = query.projection();
-        this.writer = new JsonRows(geo, shown, rows);
+        this.writer = new JsonRows(geo, shown);
     }
 
     @Override

@@ -8,6 +8,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Reason;
+import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 
 /**
@@ -66,17 +67,19 @@ final class PackedSyntax extends FramedSyntax {
 
     @Override
     void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
-        boolean hasReading = shown.has(Field.READING) && rows.hasReading(row);
-        long lat = billionths(rows.lat(row)) - baseLat;
-        long lon = billionths(rows.lon(row)) - baseLon;
-        long millis = rows.takenAtMillis(row) - baseMillis;
-        double value = rows.value(row);
+        RowTile tile = rows.tile(row);
+        int index = rows.indexInTile(row);
+        boolean hasReading = shown.has(Field.READING) && tile.seq(index) != 0;
+        long lat = billionths(tile.lat(index)) - baseLat;
+        long lon = billionths(tile.lon(index)) - baseLon;
+        long millis = tile.takenAtMillis(index) - baseMillis;
+        double value = tile.value(index);
         long tenThousandths = (long) Math.rint(value * 1e4);
         boolean wide = !fits(lat)
                 || !fits(lon)
                 || (hasReading
                         && !(fits(millis)
-                                && fits(rows.seq(row))
+                                && fits(tile.seq(index))
                                 && fits(tenThousandths)
                                 && tenThousandths / 1e4 == value));
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
@@ -99,7 +102,7 @@ final class PackedSyntax extends FramedSyntax {
         }
         if (hasReading) {
             put(out, wide ? Double.doubleToRawLongBits(value) : tenThousandths, wide);
-            put(out, rows.seq(row), wide);
+            put(out, tile.seq(index), wide);
             put(out, millis, wide);
         }
         if (rows.label(row) == Label.VERIFIED_MATCH) {
@@ -116,8 +119,9 @@ final class PackedSyntax extends FramedSyntax {
     private void startRow(Bytes out, Rows rows, int row, int flags) {
         out.reserve(MAX_ROW_BYTES);
         out.putByte(flags);
-        out.putByte(rows.idBytes(row));
-        out.resize(rows.copyId(row, out.array(), out.size()));
+        int idEnd = rows.copyId(row, out.array(), out.size() + 1);
+        out.putByte(idEnd - (out.size() + 1));
+        out.resize(idEnd);
         if (shown.has(Field.PROBABILITY)) {
             float probability = rows.probability(row);
             out.putShort(Float.isNaN(probability) ? NO_PROBABILITY : AnswerSyntax.tenThousandths(probability));

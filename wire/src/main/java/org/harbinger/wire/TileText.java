@@ -7,9 +7,11 @@ import java.util.Arrays;
 import org.harbinger.api.Names;
 import org.harbinger.api.Prefetch;
 import org.harbinger.api.RowTile;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The JSON of the members that a {@link RowTile} holds. A shared tile is spelt once, for every answer that uses it.
+ * The JSON of the members that a {@link RowTile} holds. A shared tile is spelt once, and answers copy <em>runs</em> of
+ * that text. The rows of any other tile are used once, so the same methods spell them straight into the answer.
  *
  * <p>A text starts with one long for each row, its <em>layout</em>, which says where the row's runs are. Then come all the ids, since
  * a rejected row needs nothing else, and then each row's {@code lat}, {@code lon} and {@code reading}, with their keys.
@@ -20,16 +22,17 @@ final class TileText {
 
     static final int MOST_ID_BYTES = 1 + Names.MAX_ID_BYTES * JsonText.MAX_ESCAPE_BYTES;
 
-    /** The most rows in one text. A layout has 16 bits for where a run starts. */
-    static final int MOST_ROWS = 64;
-
     private static final int MOST_ROW_BYTES = Long.BYTES + MOST_ID_BYTES + 192;
+    // Nearly all runs are at most this long. Moving so many bytes a word at a time costs less than calling a routine to
+    // copy fewer.
     private static final int USUAL_ID_BYTES = 2 * Long.BYTES;
-    private static final int MOST_PLACE_BYTES = 64;
-    private static final int LINE_BYTES = 64;
+    private static final int USUAL_PLACE_BYTES = 5 * Long.BYTES;
+    private static final int USUAL_READING_BYTES = 10 * Long.BYTES;
 
     private static final Literal LAT = Literal.of(",\"lat\":");
     private static final Literal LON = Literal.of(",\"lon\":");
+    private static final Literal COMMA = Literal.of(",");
+    private static final Literal NOTHING = Literal.of("");
     private static final Literal VALUE = Literal.of(",\"reading\":{\"value\":");
     private static final Literal SEQ = Literal.of(",\"seq\":");
     private static final Literal TAKEN_AT = Literal.of(",\"taken_at\":");
@@ -39,141 +42,156 @@ final class TileText {
     private static final int ID_BYTES_SHIFT = 16;
     private static final int PLACE_SHIFT = 26;
     private static final int LAT_BYTES_SHIFT = 42;
-    private static final int LON_BYTES_SHIFT = 48;
-    private static final int READING_BYTES_SHIFT = 54;
+    private static final int PLACE_BYTES_SHIFT = 48;
+    private static final int READING_BYTES_SHIFT = 56;
 
-    private static final ThreadLocal<byte[]> SCRATCH = ThreadLocal.withInitial(() -> roomFor(MOST_ROWS));
-    private static final ThreadLocal<byte[]> DRAFT = ThreadLocal.withInitial(() -> roomFor(RowTile.SHARED_ROWS));
+    private static final ThreadLocal<byte[]> DRAFT =
+            ThreadLocal.withInitial(() -> new byte[RowTile.SHARED_ROWS * MOST_ROW_BYTES + SPARE_BYTES]);
 
     private final Degrees lats = new Degrees(LAT);
     private final Degrees lons = new Degrees(LON);
+    private final Degrees bareLats = new Degrees(COMMA);
+    private final Degrees bareLons = new Degrees(NOTHING);
 
-    private static byte[] roomFor(int rows) {
-        return new byte[rows * MOST_ROW_BYTES + SPARE_BYTES];
+    /** A shared tile's text, which is spelt now if the tile has none yet. Null for any other tile. */
+    byte @Nullable [] of(RowTile tile) {
+        byte[] text = tile.text();
+        return text == null && tile.isShared() ? spellAndKeep(tile) : text;
     }
 
-    /** This thread's room for the runs of rows that are in no shared tile. */
-    static byte[] scratch() {
-        return SCRATCH.get();
-    }
-
-    /** The text of a shared tile. */
-    byte[] spell(RowTile tile) {
+    private byte[] spellAndKeep(RowTile tile) {
         byte[] text = DRAFT.get();
         int at = tile.size() * Long.BYTES;
         for (int index = 0; index < tile.size(); index++) {
-            long layout = spellId(tile, index, text, at);
-            LONGS.set(text, index * Long.BYTES, layout);
-            at = idEnd(layout);
+            int id = at;
+            at = spellId(tile, index, text, id);
+            LONGS.set(text, index * Long.BYTES, id | (long) (at - id) << ID_BYTES_SHIFT);
         }
         for (int index = 0; index < tile.size(); index++) {
-            long layout = layout(text, index) | spellPlaceAndReading(tile, index, text, at);
+            int lat = at;
+            int lon = spellPlace(tile, index, true, false, text, lat);
+            int reading = spellPlace(tile, index, false, true, text, lon);
+            at = spellReading(tile, index, text, reading);
+            long layout = layout(text, index)
+                    | (long) lat << PLACE_SHIFT
+                    | (long) (lon - lat) << LAT_BYTES_SHIFT
+                    | (long) (reading - lat) << PLACE_BYTES_SHIFT
+                    | (long) (at - reading) << READING_BYTES_SHIFT;
             LONGS.set(text, index * Long.BYTES, layout);
-            at = readingEnd(layout);
         }
-        return Arrays.copyOf(text, at + SPARE_BYTES);
-    }
-
-    /** Writes an id with its closing quote, and returns that part of the row's layout. */
-    static long spellId(RowTile tile, int index, byte[] text, int start) {
-        int end = JsonText.escaped(text, start, tile.idText(), tile.idStart(index), tile.idEnd(index));
-        return start | (long) (character(text, end, '"') - start) << ID_BYTES_SHIFT;
-    }
-
-    /** Returns their part of the row's layout. */
-    long spellPlaceAndReading(RowTile tile, int index, byte[] text, int start) {
-        int lon = lats.write(text, start, tile.lat(index));
-        int reading = lons.write(text, lon, tile.lon(index));
-        int end = reading;
-        if (tile.seq(index) != 0) {
-            end = JsonText.exact(text, VALUE.write(text, end), tile.value(index));
-            end = JsonText.integer(text, SEQ.write(text, end), tile.seq(index));
-            end = character(text, JsonText.time(text, TAKEN_AT.write(text, end), tile.takenAtMillis(index)), '}');
-        }
-        return (long) start << PLACE_SHIFT
-                | (long) (lon - start) << LAT_BYTES_SHIFT
-                | (long) (reading - lon) << LON_BYTES_SHIFT
-                | (long) (end - reading) << READING_BYTES_SHIFT;
+        byte[] kept = Arrays.copyOf(text, at + SPARE_BYTES);
+        tile.keepText(kept);
+        return kept;
     }
 
     static long layout(byte[] text, int index) {
         return (long) LONGS.get(text, index * Long.BYTES);
     }
 
-    /** Starts loading the layouts and ids of the tiles that have a text. */
-    static void prefetchIds(RowTile[] tiles) {
+    /** Starts loading the texts of some tiles from memory. */
+    static void prefetch(RowTile[] tiles) {
         long loaded = 0;
+        // The lengths first, since each loop below must wait for one.
         for (RowTile tile : tiles) {
             byte[] text = tile.text();
-            int end = text == null ? 0 : tile.size() * (Long.BYTES + 1) + tile.idBytes();
-            for (int at = 0; text != null && at < end + LINE_BYTES; at += LINE_BYTES) {
+            loaded += text == null ? 0 : text.length;
+        }
+        for (RowTile tile : tiles) {
+            byte[] text = tile.text();
+            for (int at = 0; text != null && at < text.length; at += Prefetch.LINE_BYTES) {
                 loaded += text[at];
             }
         }
         Prefetch.use(loaded);
     }
 
-    /** See {@link Prefetch}. */
-    static int prefetchPlaceAndReading(byte[] text, long layout) {
-        return text[latStart(layout)] + text[latStart(layout) + LINE_BYTES] + text[readingEnd(layout)];
+    // Each of the following writes a run at a position, and returns the next position.
+
+    /** With its closing quote. */
+    static int spellId(RowTile tile, int index, byte[] out, int at) {
+        return character(out, JsonText.escaped(out, at, tile.idText(), tile.idStart(index), tile.idEnd(index)), '"');
     }
 
-    // Each of these copies a run to a position, and returns the next.
+    int spellPlace(RowTile tile, int index, boolean lat, boolean lon, byte[] out, int start) {
+        int at = lat ? lats.write(out, start, tile.lat(index)) : start;
+        return lon ? lons.write(out, at, tile.lon(index)) : at;
+    }
+
+    static int spellReading(RowTile tile, int index, byte[] out, int start) {
+        if (tile.seq(index) == 0) {
+            return start;
+        }
+        int at = JsonText.exact(out, VALUE.write(out, start), tile.value(index));
+        at = JsonText.integer(out, SEQ.write(out, at), tile.seq(index));
+        return character(out, JsonText.time(out, TAKEN_AT.write(out, at), tile.takenAtMillis(index)), '}');
+    }
 
     static int copyId(byte[] text, long layout, byte[] out, int at) {
         int start = (char) layout;
-        int length = idEnd(layout) - start;
-        if (length <= USUAL_ID_BYTES) {
-            LONGS.set(out, at, (long) LONGS.get(text, start));
-            LONGS.set(out, at + Long.BYTES, (long) LONGS.get(text, start + Long.BYTES));
+        return copy(text, start, start + bits(layout, ID_BYTES_SHIFT, PLACE_SHIFT), out, at);
+    }
+
+    static int copyPlace(byte[] text, long layout, boolean lat, boolean lon, byte[] out, int at) {
+        int latBytes = bits(layout, LAT_BYTES_SHIFT, PLACE_BYTES_SHIFT);
+        int skipped = lat ? 0 : latBytes;
+        int length = (lon ? placeBytes(layout) : latBytes) - skipped;
+        if (length <= USUAL_PLACE_BYTES) {
+            copyFiveWords(text, placeStart(layout) + skipped, out, at);
+        } else {
+            System.arraycopy(text, placeStart(layout) + skipped, out, at, length);
+        }
+        return at + length;
+    }
+
+    static int copyReading(byte[] text, long layout, byte[] out, int at) {
+        int start = placeStart(layout) + placeBytes(layout);
+        int length = (int) (layout >>> READING_BYTES_SHIFT);
+        if (length <= USUAL_READING_BYTES) {
+            copyFiveWords(text, start, out, at);
+            copyFiveWords(text, start + 5 * Long.BYTES, out, at + 5 * Long.BYTES);
         } else {
             System.arraycopy(text, start, out, at, length);
         }
         return at + length;
     }
 
-    static int copyPlace(byte[] text, long layout, boolean lat, boolean lon, byte[] out, int at) {
-        int start = lat ? latStart(layout) : lonStart(layout);
-        int end = lon ? readingStart(layout) : lonStart(layout);
-        System.arraycopy(text, start, out, at, MOST_PLACE_BYTES);
-        return at + end - start;
-    }
-
-    static int copyReading(byte[] text, long layout, byte[] out, int at) {
-        int length = readingEnd(layout) - readingStart(layout);
-        System.arraycopy(text, readingStart(layout), out, at, Math.max(length, SPARE_BYTES));
-        return at + length;
-    }
-
-    /** The longitude and the latitude without their keys, as GeoJSON has them. */
-    static int copyCoordinates(byte[] text, long layout, byte[] out, int start) {
-        int at = copy(text, lonStart(layout) + LON.length(), readingStart(layout), out, start);
-        return copy(text, latStart(layout) + LAT.length(), lonStart(layout), out, character(out, at, ','));
+    /** The longitude and the latitude without their keys, as GeoJSON has them. {@code text} is that {@link #of} the tile. */
+    int coordinates(RowTile tile, int index, byte @Nullable [] text, byte[] out, int start) {
+        if (text == null) {
+            return bareLats.write(out, bareLons.write(out, start, tile.lon(index)), tile.lat(index));
+        }
+        long layout = layout(text, index);
+        int lat = placeStart(layout);
+        int lon = lat + bits(layout, LAT_BYTES_SHIFT, PLACE_BYTES_SHIFT);
+        int at = copy(text, lon + LON.length(), lat + placeBytes(layout), out, start);
+        return copy(text, lat + LAT.length(), lon, out, character(out, at, ','));
     }
 
     private static int copy(byte[] text, int from, int to, byte[] out, int at) {
-        System.arraycopy(text, from, out, at, to - from);
+        if (to - from <= USUAL_ID_BYTES) {
+            LONGS.set(out, at, (long) LONGS.get(text, from));
+            LONGS.set(out, at + Long.BYTES, (long) LONGS.get(text, from + Long.BYTES));
+        } else {
+            System.arraycopy(text, from, out, at, to - from);
+        }
         return at + to - from;
     }
 
-    static int idEnd(long layout) {
-        return (char) layout + bits(layout, ID_BYTES_SHIFT, PLACE_SHIFT);
+    /** The first and the last word go first, so that the compiler checks the bounds of no others. */
+    private static void copyFiveWords(byte[] text, int from, byte[] out, int at) {
+        LONGS.set(out, at, (long) LONGS.get(text, from));
+        LONGS.set(out, at + 32, (long) LONGS.get(text, from + 32));
+        LONGS.set(out, at + 8, (long) LONGS.get(text, from + 8));
+        LONGS.set(out, at + 16, (long) LONGS.get(text, from + 16));
+        LONGS.set(out, at + 24, (long) LONGS.get(text, from + 24));
     }
 
-    private static int latStart(long layout) {
+    private static int placeStart(long layout) {
         return bits(layout, PLACE_SHIFT, LAT_BYTES_SHIFT);
     }
 
-    private static int lonStart(long layout) {
-        return latStart(layout) + bits(layout, LAT_BYTES_SHIFT, LON_BYTES_SHIFT);
-    }
-
-    private static int readingStart(long layout) {
-        return lonStart(layout) + bits(layout, LON_BYTES_SHIFT, READING_BYTES_SHIFT);
-    }
-
-    static int readingEnd(long layout) {
-        return readingStart(layout) + bits(layout, READING_BYTES_SHIFT, Long.SIZE);
+    private static int placeBytes(long layout) {
+        return bits(layout, PLACE_BYTES_SHIFT, READING_BYTES_SHIFT);
     }
 
     private static int bits(long layout, int from, int to) {
