@@ -7,8 +7,8 @@ import java.util.Arrays;
 /**
  * How a table's sensors lie in memory. One thread writes; any thread may read.
  *
- * <p>What a query needs of a sensor is its <em>line</em>: eight words, guarded by a sequence lock. {@code hot} has a column for each
- * word, since a search reads only a few of them and takes the rest from tiles. Other columns are as narrow as their values allow.
+ * <p>What a query needs of a sensor is one cache line of {@code hot}, guarded by a sequence lock. The rest is in columns
+ * that are as narrow as their values allow.
  */
 record Columns(
         long[] hot,
@@ -47,50 +47,49 @@ record Columns(
         return hot.length / STRIDE;
     }
 
-    private int at(int slot, int field) {
-        return field * room() + slot;
-    }
-
     /** A copy with room for this many slots. */
     Columns resized(int slots) {
-        long[] copy = new long[slots * STRIDE];
-        for (int field = 0; field < STRIDE; field++) {
-            System.arraycopy(hot, at(0, field), copy, field * slots, Math.min(slots, room()));
-        }
-        return new Columns(copy, version.copy(), lastSeq.copy(), placedChange.copy(), capacity.copy(), gateway.copy());
+        return new Columns(
+                Arrays.copyOf(hot, slots * STRIDE),
+                version.copy(),
+                lastSeq.copy(),
+                placedChange.copy(),
+                capacity.copy(),
+                gateway.copy());
     }
 
     /** Fills a new slot with its place and no reading. */
     void place(int slot, double lat, double lon, long change) {
         placedChange.set(slot, change);
         lastSeq.set(slot, 0);
-        hot[at(slot, LAT)] = Double.doubleToRawLongBits(lat);
-        hot[at(slot, LON)] = Double.doubleToRawLongBits(lon);
-        hot[at(slot, VALUE)] = Double.doubleToRawLongBits(Double.NaN);
+        hot[slot * STRIDE + LAT] = Double.doubleToRawLongBits(lat);
+        hot[slot * STRIDE + LON] = Double.doubleToRawLongBits(lon);
+        hot[slot * STRIDE + VALUE] = Double.doubleToRawLongBits(Double.NaN);
     }
 
     void setReading(int slot, double value, long seq, long takenAtMillis, long sentTickMillis) {
-        long state = hot[at(slot, STATE)];
-        CELL.setOpaque(hot, at(slot, STATE), state + LOCK_UNIT);
+        int at = slot * STRIDE;
+        long state = hot[at + STATE];
+        CELL.setOpaque(hot, at + STATE, state + LOCK_UNIT);
         VarHandle.storeStoreFence();
-        hot[at(slot, VALUE)] = Double.doubleToRawLongBits(value);
-        hot[at(slot, SEQ)] = seq;
-        hot[at(slot, TAKEN_AT)] = takenAtMillis;
-        hot[at(slot, SENT_TICK)] = sentTickMillis;
-        CELL.setRelease(hot, at(slot, STATE), state + 2 * LOCK_UNIT);
+        hot[at + VALUE] = Double.doubleToRawLongBits(value);
+        hot[at + SEQ] = seq;
+        hot[at + TAKEN_AT] = takenAtMillis;
+        hot[at + SENT_TICK] = sentTickMillis;
+        CELL.setRelease(hot, at + STATE, state + 2 * LOCK_UNIT);
     }
 
     void setFullAtMillis(int slot, long tickMillis) {
-        CELL.setOpaque(hot, at(slot, FULL_AT), tickMillis);
+        CELL.setOpaque(hot, slot * STRIDE + FULL_AT, tickMillis);
     }
 
     void setBits(int slot, int mask, int bits) {
-        CELL.setRelease(hot, at(slot, STATE), (hot[at(slot, STATE)] & ~(long) mask) | bits);
+        CELL.setRelease(hot, slot * STRIDE + STATE, (hot[slot * STRIDE + STATE] & ~(long) mask) | bits);
     }
 
     /** One word of a slot's line, without the lock. */
     long word(int slot, int field) {
-        return hot[at(slot, field)];
+        return hot[slot * STRIDE + field];
     }
 
     double lat(int slot) {
@@ -103,15 +102,17 @@ record Columns(
 
     /** A reader that sees a removal also sees what was written before it. */
     boolean isRemoved(int slot) {
-        return ((long) CELL.getAcquire(hot, at(slot, STATE)) & SensorTable.REMOVED) != 0;
+        return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
     /** Copies the lines of some slots. All of a line but its ledger is as of one moment. A frozen or removed slot shows no reading. */
     long[] copyLines(int firstSlot, int count) {
         long[] out = new long[count * STRIDE];
+        long[] lines = hot;
         for (int i = 0; i < count; i++) {
+            int at = (firstSlot + i) * STRIDE;
             int copy = i * STRIDE;
-            while (!copyLine(firstSlot + i, out, copy)) {
+            while (!copyLine(lines, at, out, copy)) {
                 Thread.onSpinWait();
             }
             if ((out[copy + STATE] & (SensorTable.FROZEN | SensorTable.REMOVED)) != 0) {
@@ -122,17 +123,17 @@ record Columns(
     }
 
     /** False if the line was being written. */
-    private boolean copyLine(int slot, long[] out, int copy) {
-        long state = (long) CELL.getAcquire(hot, at(slot, STATE));
+    private static boolean copyLine(long[] lines, int at, long[] out, int copy) {
+        long state = (long) CELL.getAcquire(lines, at + STATE);
         out[copy + STATE] = state;
-        out[copy + SENT_TICK] = hot[at(slot, SENT_TICK)];
-        out[copy + FULL_AT] = hot[at(slot, FULL_AT)];
-        out[copy + LAT] = hot[at(slot, LAT)];
-        out[copy + LON] = hot[at(slot, LON)];
-        out[copy + VALUE] = hot[at(slot, VALUE)];
-        out[copy + SEQ] = hot[at(slot, SEQ)];
-        out[copy + TAKEN_AT] = hot[at(slot, TAKEN_AT)];
+        out[copy + SENT_TICK] = lines[at + SENT_TICK];
+        out[copy + FULL_AT] = lines[at + FULL_AT];
+        out[copy + LAT] = lines[at + LAT];
+        out[copy + LON] = lines[at + LON];
+        out[copy + VALUE] = lines[at + VALUE];
+        out[copy + SEQ] = lines[at + SEQ];
+        out[copy + TAKEN_AT] = lines[at + TAKEN_AT];
         VarHandle.loadLoadFence();
-        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, at(slot, STATE));
+        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(lines, at + STATE);
     }
 }
