@@ -39,6 +39,14 @@ public interface StateMachine {
         return ByteString.EMPTY;
     }
 
+    /**
+     * How many entries the log has room for, each of which takes a few bytes of heap even while it is unused. A snapshot is taken when
+     * half are used, so a machine whose state can be very large needs more. All replicas of a group must agree.
+     */
+    default int maxTailEntries() {
+        return 16_384;
+    }
+
     /** The replica has left this server, or the server is stopping. Nothing is called afterwards. */
     default void close() {}
 

@@ -1,5 +1,7 @@
 package org.harbinger.cluster;
 
+import java.io.OutputStream;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,11 +21,17 @@ final class Register implements StateMachine {
     /** Makes the machine throw. */
     static final long POISON = -1;
 
+    /** The machine of this group has snapshots of {@link #LARGE_BYTES}, and a longer log. */
+    static final long LARGE_GROUP = 1_000_000;
+
+    static final int LARGE_BYTES = 32 << 20;
+
     private final long group;
     private final Observer observer;
     volatile long value;
     volatile long history;
     boolean leading;
+    int snapshots;
 
     Register(long group, Observer observer) {
         this.group = group;
@@ -61,7 +69,13 @@ final class Register implements StateMachine {
     @Override
     public Snapshot snapshot() {
         byte[] state = ByteBuffer.allocate(16).putLong(value).putLong(history).array();
-        return out -> out.write(state);
+        snapshots++;
+        return out -> out.write(group == LARGE_GROUP ? Arrays.copyOf(state, LARGE_BYTES) : state);
+    }
+
+    @Override
+    public int maxTailEntries() {
+        return StateMachine.super.maxTailEntries() * (group == LARGE_GROUP ? 4 : 1);
     }
 
     @Override
@@ -69,6 +83,7 @@ final class Register implements StateMachine {
         DataInputStream data = new DataInputStream(in);
         value = data.readLong();
         history = data.readLong();
+        data.transferTo(OutputStream.nullOutputStream());
     }
 
     @Override

@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a replica takes a snapshot, and sees it to the disk.
  *
- * <p>In the long run the tail stays under the configured size. During a bulk load it may grow as large as the last
- * snapshot, so that each byte is rewritten a bounded number of times. A loop holds one capture at a time, which bounds
+ * <p>In the long run the tail stays under the configured size, or an eighth of the last snapshot if that is more. During a bulk load
+ * it may grow as large as that snapshot. So what a write costs in snapshots does not grow with the state. A loop holds one capture at a time, which bounds
  * the heap that captures take.
  */
 final class Compaction {
     /** A tail this large refuses more entries until a snapshot has shortened it. */
     private static final long MAX_TAIL_BYTES = 4L * Group.MAX_COMMAND_BYTES;
 
+    private static final int SNAPSHOT_BYTES_PER_LOG_BYTE = 8;
     private static final int SETTLE_TICKS = 75;
     private static final int RETRY_TICKS = 10;
     private static final int STUCK_TICKS = 50;
@@ -42,7 +43,7 @@ final class Compaction {
     /** Whether the tail has room. A leader stops first, so that its followers can always take what it has. */
     boolean hasRoom(boolean leading) {
         int quarters = leading ? 3 : 4;
-        return replica.store.tailEntries() < RaftCore.MAX_TAIL_ENTRIES / 4 * quarters
+        return replica.store.tailEntries() < replica.core.maxTailEntries / 4 * quarters
                 && (!leading || replica.store.tailBytes() < MAX_TAIL_BYTES);
     }
 
@@ -83,10 +84,10 @@ final class Compaction {
 
     private boolean isDue(long ticksSince) {
         ReplicaStore store = replica.store;
-        if (wanted || store.tailEntries() >= RaftCore.MAX_TAIL_ENTRIES / 2 || store.tailBytes() >= MAX_TAIL_BYTES / 2) {
+        if (wanted || store.tailEntries() >= replica.core.maxTailEntries / 2 || store.tailBytes() >= MAX_TAIL_BYTES / 2) {
             return true;
         }
-        long limitBytes = replica.server.config().tailBytes();
+        long limitBytes = Math.max(replica.server.config().tailBytes(), store.snapshot().getSizeBytes() / SNAPSHOT_BYTES_PER_LOG_BYTE);
         if (ticksSince < SETTLE_TICKS) {
             limitBytes = Math.max(2 * limitBytes, store.snapshot().getSizeBytes());
         }
@@ -99,7 +100,7 @@ final class Compaction {
      * follows another it moves the start of its log backwards, onto entries that are gone. So this one comes first.
      */
     void applied(long index) {
-        if (index % RaftCore.MAX_TAIL_ENTRIES == 0) {
+        if (index % replica.core.maxTailEntries == 0) {
             snapshot(index);
         }
     }

@@ -88,6 +88,12 @@ public final class DirectoryMachine implements StateMachine {
         return result.build().toByteString();
     }
 
+    /** A partition never splits. With single writes, this keeps one of two million ids to a snapshot for each eighth of its size in log. */
+    @Override
+    public int maxTailEntries() {
+        return 131_072;
+    }
+
     @Override
     public Snapshot snapshot() {
         DirectoryTable.View rows = table.copy();
