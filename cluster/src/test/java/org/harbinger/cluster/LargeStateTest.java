@@ -1,11 +1,12 @@
 package org.harbinger.cluster;
 
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.cluster.Register.LARGE_GROUP;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class LargeStateTest {
     private final RegisterCluster cluster = new RegisterCluster(1, 3, 768 << 10);

@@ -1,14 +1,14 @@
 package org.harbinger.cluster;
 
-import java.io.OutputStream;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** A machine that holds the highest number written to it, and a hash of every command that it has applied. */
 final class Register implements StateMachine {

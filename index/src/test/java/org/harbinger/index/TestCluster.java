@@ -129,7 +129,7 @@ public final class TestCluster {
                 name,
                 IndexNode.start(
                         host,
-                        new NodeConfig(name, name + ":1", "", "", addresses),
+                        new NodeConfig(name, name + ":1", "", "http://" + name, addresses),
                         usual -> new ClusterConfig(
                                 usual.clusterId(),
                                 name,

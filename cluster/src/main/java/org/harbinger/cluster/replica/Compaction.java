@@ -84,10 +84,13 @@ final class Compaction {
 
     private boolean isDue(long ticksSince) {
         ReplicaStore store = replica.store;
-        if (wanted || store.tailEntries() >= replica.core.maxTailEntries / 2 || store.tailBytes() >= MAX_TAIL_BYTES / 2) {
+        if (wanted
+                || store.tailEntries() >= replica.core.maxTailEntries / 2
+                || store.tailBytes() >= MAX_TAIL_BYTES / 2) {
             return true;
         }
-        long limitBytes = Math.max(replica.server.config().tailBytes(), store.snapshot().getSizeBytes() / SNAPSHOT_BYTES_PER_LOG_BYTE);
+        long limitBytes = Math.max(
+                replica.server.config().tailBytes(), store.snapshot().getSizeBytes() / SNAPSHOT_BYTES_PER_LOG_BYTE);
         if (ticksSince < SETTLE_TICKS) {
             limitBytes = Math.max(2 * limitBytes, store.snapshot().getSizeBytes());
         }

@@ -13,6 +13,7 @@ import org.harbinger.api.failover.Call;
 import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.core.arm.Terms;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.runtime.FairQueue;
@@ -53,9 +54,14 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
                 links.add(view.linkTo(server));
             }
         }
-        // The least busy comes first, so a place in great demand is spread over all its holders.
-        Collections.shuffle(links, view.caller().random());
-        links.sort(Comparator.comparingInt(Link::underWay));
+        // The least busy comes first, so a place in great demand is spread over all its holders. But a city-wide count
+        // keeps to
+        // one replica of each shard, or all five would forecast every sensor, and its gatherer would connect to every
+        // server.
+        if (service != Service.PART || !Coordinator.isSharedCount(query)) {
+            Collections.shuffle(links, view.caller().random());
+            links.sort(Comparator.comparingInt(Link::underWay));
+        }
     }
 
     /** Makes a server that has just been heard from the first to be asked, whatever is held against it. */
