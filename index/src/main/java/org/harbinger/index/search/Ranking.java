@@ -12,6 +12,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.search.LateMatches;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.index.map.ShardRange;
 import org.harbinger.index.map.Topology;
@@ -108,26 +109,37 @@ final class Ranking {
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all, Set<String> staleCopies) {
         boolean byDistance = query.area().hasDistances();
-        Comparator<Integer> rank = Comparator.<Integer>comparingInt(row -> tier(all, row))
-                .thenComparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
+        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);
-        Set<String> seen = new HashSet<>();
-        Rows rows = new Rows(Math.min(all.size(), query.limit()));
-        IntStream.range(0, all.size())
+        List<Integer> ranked = IntStream.range(0, all.size())
                 .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))
                 .boxed()
                 .sorted(rank)
+                .toList();
+        int kept = keepingItsPlace(all, ranked);
+        Set<String> seen = new HashSet<>();
+        Rows rows = new Rows(Math.min(all.size(), query.limit()));
+        ranked.stream()
+                .sorted(Comparator.comparingInt(row -> row == kept ? 0 : tier(all, row)))
                 .filter(row -> seen.add(all.id(row)))
                 .limit(query.limit())
                 .forEachOrdered(row -> rows.add(all, row));
         return rows;
     }
 
-    /** 0 for a match, 1 for a likely one that gives way to those, and 2 for a long shot. */
+    private int keepingItsPlace(Rows rows, List<Integer> ranked) {
+        if (!ShardSearch.takesOnlyReadings(query)) {
+            return LateMatches.NONE;
+        }
+        IntStream matches = ranked.stream().mapToInt(row -> row).filter(row -> tier(rows, row) < 2);
+        return LateMatches.keepingItsPlace(query, matches, row -> tier(rows, row) == 1, rows::probability);
+    }
+
+    /** 0 for a match, 1 for a likely one whose reply is late, and 2 for a long shot. */
     private int tier(Rows rows, int row) {
         if (rows.label(row) != Label.VERIFIED_MATCH && !ShardSearch.isLikely(query, rows.probability(row))) {
             return 2;
         }
-        return rows.label(row) == Label.UNCHECKED && ShardSearch.givesWay(query, rows.reason(row)) ? 1 : 0;
+        return rows.label(row) == Label.UNCHECKED && LateMatches.isLate(query, rows.reason(row)) ? 1 : 0;
     }
 }
