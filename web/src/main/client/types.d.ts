@@ -15,6 +15,8 @@ export interface Query {
   confidence?: number;
   reject_below?: number;
   max_age_s?: number;
+  /** With mode "top": take a match this many metres farther than the nearest, if that spares a read. */
+  slack_m?: number;
   /** The members of each row. The rest are then absent, whatever their types say. `id` always comes. */
   fields?: (keyof Candidate)[];
   /** With "count", an answer has no `rejected` list. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param cursor where the page starts, from {@link Answer#nextCursor}
  * @param maxAgeSeconds how old a sensor's last reading may be, for it to be predicted or rejected; null for the kind's
  * @param where only sensors with each of these attributes are in scope
+ * @param slackMeters in {@link Mode#TOP}, the app will take a match this much farther than the nearest, if that spares a read
  */
 public record Query(
         String kind,
@@ -27,7 +28,8 @@ public record Query(
         @Nullable String cursor,
         @Nullable Integer maxAgeSeconds,
         Projection projection,
-        Attributes where) {
+        Attributes where,
+        double slackMeters) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -42,6 +44,8 @@ public record Query(
                 rejectBelow >= 0 && rejectBelow <= confidence, "reject_below", "must be from 0 up to confidence");
         Refusal.require(limit >= 1 && limit <= MAX_LIMIT, "limit", "must be from 1 to 10000");
         Refusal.require(cursor == null || mode == Mode.RELIABLE, "cursor", "works only with mode=reliable");
+        Refusal.require(slackMeters >= 0 && Double.isFinite(slackMeters), "slack_m", "must be 0 or more metres");
+        Refusal.require(slackMeters == 0 || (mode == Mode.TOP && area.hasDistances()), "slack_m", "works only with mode=top, in an area that is ranked by distance");
         if (maxAgeSeconds != null) {
             Kind.requireMaxAge(maxAgeSeconds);
         }
@@ -69,7 +73,7 @@ public record Query(
                 cursor,
                 null,
                 Projection.USUAL,
-                Attributes.NONE);
+                Attributes.NONE, 0);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -121,6 +125,10 @@ public record Query(
         return with(draft -> draft.where = Attributes.of(attributes));
     }
 
+    public Query withSlackMeters(double slackMeters) {
+        return with(draft -> draft.slackMeters = slackMeters);
+    }
+
     private Query with(Consumer<Draft> change) {
         Draft draft = new Draft();
         change.accept(draft);
@@ -143,6 +151,7 @@ public record Query(
 
         Projection projection = projection();
         Attributes where = where();
+        double slackMeters = slackMeters();
 
         Query toQuery() {
             return new Query(
@@ -157,7 +166,7 @@ public record Query(
                     cursor,
                     maxAgeSeconds,
                     projection,
-                    where);
+                    where, slackMeters);
         }
     }
 

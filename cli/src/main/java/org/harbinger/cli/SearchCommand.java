@@ -37,6 +37,7 @@ final class SearchCommand implements Callable<Integer> {
             List.of("mode", "MODE", "reliable (every sensor; the default), top (the nearest matches) or count."),
             List.of("limit", "N", "How many matches top finds."),
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
+            List.of("slack_m", "METERS", "With --mode top, take a match this much farther if that spares a read."),
             List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
             List.of("where", "KEY=VALUE,...", "Only sensors with these attributes."),
             List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),

@@ -24,7 +24,7 @@ public final class SearchUrl {
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
-                            + " fields rejected where where.KEY")
+                            + " slack_m fields rejected where where.KEY")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -54,6 +54,9 @@ public final class SearchUrl {
         }
         if (query.maxAgeSeconds() != null) {
             url.append("&max_age_s=").append(query.maxAgeSeconds());
+        }
+        if (query.slackMeters() > 0) {
+            url.append("&slack_m=").append(query.slackMeters());
         }
         if (query.limit() != defaults.limit()) {
             url.append("&limit=").append(query.limit());
@@ -96,7 +99,7 @@ public final class SearchUrl {
                 given.optional("cursor"),
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
                 projection(given),
-                where(given));
+                where(given), given.number("slack_m", 0));
     }
 
     private static Attributes where(Parameters given) {

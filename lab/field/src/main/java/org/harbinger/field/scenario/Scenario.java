@@ -230,5 +230,6 @@ public record Scenario(
             OptionalInt waitMillis,
             OptionalDouble confidence,
             OptionalInt maxAgeSeconds,
+OptionalDouble slackMeters,
             Optional<String> app) {}
 }
