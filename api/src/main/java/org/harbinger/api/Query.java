@@ -45,7 +45,10 @@ public record Query(
         Refusal.require(limit >= 1 && limit <= MAX_LIMIT, "limit", "must be from 1 to 10000");
         Refusal.require(cursor == null || mode == Mode.RELIABLE, "cursor", "works only with mode=reliable");
         Refusal.require(slackMeters >= 0 && Double.isFinite(slackMeters), "slack_m", "must be 0 or more metres");
-        Refusal.require(slackMeters == 0 || (mode == Mode.TOP && area.hasDistances()), "slack_m", "works only with mode=top, in an area that is ranked by distance");
+        Refusal.require(
+                slackMeters == 0 || (mode == Mode.TOP && area.hasDistances()),
+                "slack_m",
+                "works only with mode=top, in an area that is ranked by distance");
         if (maxAgeSeconds != null) {
             Kind.requireMaxAge(maxAgeSeconds);
         }
@@ -73,7 +76,8 @@ public record Query(
                 cursor,
                 null,
                 Projection.USUAL,
-                Attributes.NONE, 0);
+                Attributes.NONE,
+                0);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -166,7 +170,8 @@ public record Query(
                     cursor,
                     maxAgeSeconds,
                     projection,
-                    where, slackMeters);
+                    where,
+                    slackMeters);
         }
     }
 

@@ -99,7 +99,8 @@ public final class SearchUrl {
                 given.optional("cursor"),
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
                 projection(given),
-                where(given), given.number("slack_m", 0));
+                where(given),
+                given.number("slack_m", 0));
     }
 
     private static Attributes where(Parameters given) {

@@ -27,6 +27,14 @@ class SearchUrlTest {
         assertThat(parse("kind=k&lte=1&bbox=170,-10,-170,10").area()).isEqualTo(new Area.Box(170, -10, -170, 10));
     }
 
+    @Test
+    void carriesTheSlackOfTop() {
+        Query query = parse("kind=k&gte=1&lat=1&lon=1&radius=500&mode=top&slack_m=12.5");
+
+        assertThat(query.slackMeters()).isEqualTo(12.5);
+        assertThat(SearchUrl.of(query)).contains("&slack_m=12.5");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ' ', textBlock = """
             gte=5 kind
@@ -53,6 +61,9 @@ class SearchUrlTest {
             kind=k&gte=5&confidence=0 confidence
             kind=k&gte=5&reject_below=0.95 reject_below
             kind=k&gte=5&mode=top&cursor=a cursor
+            kind=k&gte=5&lat=1&lon=1&radius=500&slack_m=20 slack_m
+            kind=k&gte=5&mode=top&slack_m=20 slack_m
+            kind=k&gte=5&lat=1&lon=1&radius=500&mode=top&slack_m=-1 slack_m
             kind=k&gte=5&where=yes where
             kind=k&gte=5&where=null where
             kind=k&gte=5&where=[] where

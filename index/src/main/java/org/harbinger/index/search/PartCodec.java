@@ -66,7 +66,7 @@ final class PartCodec {
                 .setConfidence(query.confidence())
                 .setRejectBelow(query.rejectBelow())
                 .setLimit(query.limit())
-.setSlackM(query.slackMeters())
+                .setSlackM(query.slackMeters())
                 .setWhere(ByteString.copyFrom(query.where().packed()))
                 .setMaxAgeS(Objects.requireNonNullElse(query.maxAgeSeconds(), 0))
                 .build();
@@ -86,7 +86,8 @@ final class PartCodec {
                 null,
                 spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS(),
                 texts ? Projection.USUAL.withFields(Field.values()) : Projection.USUAL,
-                Attributes.ofPacked(spec.getWhere().toByteArray()), spec.getSlackM());
+                Attributes.ofPacked(spec.getWhere().toByteArray()),
+                spec.getSlackM());
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */

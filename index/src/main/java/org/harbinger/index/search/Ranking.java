@@ -109,7 +109,8 @@ final class Ranking {
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all, Set<String> staleCopies) {
         boolean byDistance = query.area().hasDistances();
-        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
+        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(
+                        row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);
         List<Integer> ranked = IntStream.range(0, all.size())
                 .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))

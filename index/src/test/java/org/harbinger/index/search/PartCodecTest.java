@@ -11,6 +11,14 @@ import org.junit.jupiter.api.Test;
 
 class PartCodecTest {
     @Test
+    void aQueryKeepsItsSlackOnTheWayToAnotherServer() {
+        Query query = Query.of("parking-bay", new Area.Circle(1, 1, 500), Range.atLeast(1), Mode.TOP)
+                .withSlackMeters(20);
+
+        assertThat(PartCodec.decode(PartCodec.encode(query), false)).isEqualTo(query);
+    }
+
+    @Test
     void aRequestKeepsItsAppOnTheWayToAnotherServer() {
         Query query = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
         PartRequest request =

@@ -230,6 +230,6 @@ public record Scenario(
             OptionalInt waitMillis,
             OptionalDouble confidence,
             OptionalInt maxAgeSeconds,
-OptionalDouble slackMeters,
+            OptionalDouble slackMeters,
             Optional<String> app) {}
 }

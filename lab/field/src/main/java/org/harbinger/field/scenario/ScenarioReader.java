@@ -209,7 +209,7 @@ final class ScenarioReader {
                 "wait_ms",
                 "confidence",
                 "max_age_s",
-"slack_m",
+                "slack_m",
                 "app");
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
@@ -228,7 +228,7 @@ final class ScenarioReader {
                 query.optionalCount("wait_ms", 0, 4_000),
                 query.optionalNumber("confidence", 0.5, 1),
                 query.optionalCount("max_age_s", 1, 86_400),
-query.optionalNumber("slack_m", 0, MOST_METERS),
+                query.optionalNumber("slack_m", 0, MOST_METERS),
                 query.has("app") ? Optional.of(query.text("app")) : Optional.empty());
     }
 
