@@ -222,9 +222,17 @@ class BruteForceTest {
                                     ? meters(circle, known.sensor)
                                     : -known.probability)
                     .thenComparing(known -> known.sensor.id());
+            // A lone late match keeps its place if it is almost sure.
+            List<Known> late = scope.stream()
+                    .filter(known -> matches(query, known))
+                    .sorted(rank)
+                    .limit(query.limit())
+                    .filter(known -> tier(query, known) == 1)
+                    .toList();
+            List<Known> kept = late.size() == 1 && late.getFirst().probability >= 0.99f ? late : List.of();
             scope = scope.stream()
                     .filter(known -> matches(query, known) || !known.trusted)
-                    .sorted(Comparator.<Known>comparingInt(known -> tier(query, known))
+                    .sorted(Comparator.<Known>comparingInt(known -> kept.contains(known) ? 0 : tier(query, known))
                             .thenComparing(rank))
                     .limit(query.limit())
                     .toList();
