@@ -23,8 +23,8 @@ public final class SearchUrl {
     public static final String MAX_AGE_HEADER = "harbinger-max-age";
 
     public static final List<String> PARAMETERS = List.of(
-            ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit cursor format"
-                            + " slack_m fields rejected where where.KEY")
+            ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit slack_m cursor"
+                            + " format fields rejected where where.KEY")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
