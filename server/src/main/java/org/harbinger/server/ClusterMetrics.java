@@ -15,7 +15,6 @@ import org.harbinger.index.audit.Usage;
 import org.harbinger.index.audit.wire.UsageCount;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.calls.SharedResult;
-import org.harbinger.index.map.Topology;
 
 /**
  * The metrics that must be gathered from shards or other servers. Only the map's leader shows the cluster's health, so that
@@ -74,10 +73,8 @@ final class ClusterMetrics {
     }
 
     private void gather() {
-        boolean leadsMap =
-                node.groups().stream().anyMatch(group -> group.id() == Topology.MAP_GROUP && group.isLeading());
         CompletableFuture<Optional<Usage>> counted = ifInTime(node.usage().here());
-        status = leadsMap ? ifInTime(sharedStatus.get()).join() : Optional.empty();
+        status = node.leadsMap() ? ifInTime(sharedStatus.get()).join() : Optional.empty();
         usage = counted.join();
     }
 
