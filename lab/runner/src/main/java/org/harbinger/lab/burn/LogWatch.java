@@ -1,8 +1,6 @@
 package org.harbinger.lab.burn;
 
 import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads what one thread's simulated servers log, and notes each exception that no injected fault explains. The product and its
  * libraries catch some bugs, log them and go on, and no answer need show it.
- *
- * <p>The log goes to the standard error stream, so that is diverted while any thread is watched.
  */
 final class LogWatch implements AutoCloseable {
     private static final Pattern THROWABLE =
@@ -28,29 +24,19 @@ final class LogWatch implements AutoCloseable {
             + "|org\\.harbinger\\.cluster\\.ClusterException");
 
     private static final int MOST_EXAMPLES = 2;
-    private static final ThreadLocal<@Nullable LogWatch> OWN = new ThreadLocal<>();
 
-    private static PrintStream real = System.err;
-    private static int watched;
-
-    private final boolean echoes;
+    private final StandardErrorTap tap;
     private final ByteArrayOutputStream line = new ByteArrayOutputStream();
     private final List<String> surprises = new ArrayList<>();
     private final @Nullable RuntimeException resetBefore = Advice.lastResetOnThisThread();
 
     private LogWatch(boolean echoes) {
-        this.echoes = echoes;
+        this.tap = StandardErrorTap.open(this::take, echoes);
     }
 
     /** Watches this thread until closed. Unless it {@code echoes}, the lines go no further. */
-    static synchronized LogWatch open(boolean echoes) {
-        if (watched++ == 0) {
-            real = System.err;
-            System.setErr(new PrintStream(new Fork(real), true, StandardCharsets.UTF_8));
-        }
-        LogWatch watch = new LogWatch(echoes);
-        OWN.set(watch);
-        return watch;
+    static LogWatch open(boolean echoes) {
+        return new LogWatch(echoes);
     }
 
     /** The first few lines that name an unexpected exception, and the last reset of advice, since few of those are logged. */
@@ -67,12 +53,7 @@ final class LogWatch implements AutoCloseable {
 
     @Override
     public void close() {
-        OWN.remove();
-        synchronized (LogWatch.class) {
-            if (--watched == 0) {
-                System.setErr(real);
-            }
-        }
+        tap.close();
     }
 
     private void take(int oneByte) {
@@ -90,35 +71,6 @@ final class LogWatch implements AutoCloseable {
                         .anyMatch(EXPECTED.asMatchPredicate().negate());
         if (surprising && surprises.size() < MOST_EXAMPLES) {
             surprises.add("log: " + text);
-        }
-    }
-
-    private static final class Fork extends OutputStream {
-        private final PrintStream real;
-
-        Fork(PrintStream real) {
-            this.real = real;
-        }
-
-        @Override
-        public void write(int oneByte) {
-            write(new byte[] {(byte) oneByte}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int from, int count) {
-            LogWatch watch = OWN.get();
-            for (int at = from; watch != null && at < from + count; at++) {
-                watch.take(bytes[at]);
-            }
-            if (watch == null || watch.echoes) {
-                real.write(bytes, from, count);
-            }
-        }
-
-        @Override
-        public void flush() {
-            real.flush();
         }
     }
 }

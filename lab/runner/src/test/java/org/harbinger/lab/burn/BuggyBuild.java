@@ -52,7 +52,8 @@ final class BuggyBuild extends ClassLoader {
 
     @Override
     protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-        if (!name.startsWith(PROJECT)) {
+        // A process has one standard error stream, so builds that run side by side share its tap.
+        if (!name.startsWith(PROJECT) || name.startsWith(StandardErrorTap.class.getName())) {
             return super.loadClass(name, resolve);
         }
         Class<?> loaded = findLoadedClass(name);
