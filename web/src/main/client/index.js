@@ -37,9 +37,11 @@ export class HarbingerClient {
         spentMs === 0 || waitMs === 0 ? query : { ...query, wait_ms: Math.max(1, Math.floor(waitMs - spentMs)) },
       );
     const isComplete = (/** @type {Answer} */ body) => requireRows(query, body).complete;
+    const { intersects, buffer_m } = query;
+    const posted = intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
     const ticket = this.#delivery.begin();
     try {
-      const { body, headers, sentMs } = await this.#servers.get({ path, waitMs, isComplete, signal });
+      const { body, headers, sentMs } = await this.#servers.get({ path, posted, waitMs, isComplete, signal });
       body.kind_max_age_s = Number(headers.get("harbinger-max-age")) || 0;
       for (const candidate of /** @type {Answer} */ (body).candidates) {
         if (candidate.verified_for_ms !== undefined) candidate.verified_until_ms = sentMs + candidate.verified_for_ms;
@@ -112,7 +114,8 @@ export class HarbingerClient {
 /** @param {Query} query */
 function searchPath({ where = {}, ...rest }) {
   const filters = Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
-  return `/v1/search?${parameters([...Object.entries(rest), ...filters])}`;
+  const others = Object.entries({ ...rest, intersects: undefined, buffer_m: undefined });
+  return `/v1/search?${parameters([...others, ...filters])}`;
 }
 
 /** @param {unknown[][]} pairs of a name and a value, which is left out if it is undefined */

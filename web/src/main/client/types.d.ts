@@ -1,4 +1,4 @@
-/** The parameters of `GET /v1/search`, under their own names. */
+/** The parameters of `/v1/search`, under their own names. */
 export interface Query {
   kind: string;
   lat?: number;
@@ -6,6 +6,10 @@ export interface Query {
   /** Metres, or text such as "2km". */
   radius?: number | string;
   bbox?: [west: number, south: number, east: number, north: number];
+  /** GeoJSON with polygons or one line, in place of a circle or box: a geometry, a feature or a collection. */
+  intersects?: object;
+  /** How far from `intersects` a sensor may be. A line needs it. */
+  buffer_m?: number;
   gte?: number;
   gt?: number;
   lte?: number;
@@ -47,6 +51,8 @@ export interface Candidate {
   lat: number;
   lon: number;
   distance_m?: number;
+  /** For a route: how far along it the point nearest to the sensor is. */
+  along_m?: number;
   reading?: Reading;
   verified_for_ms?: number;
   /** Added by the client: when verification ends, on the clock of `nowMs`. */

@@ -10,6 +10,28 @@ security: [{operator: []}]
 
 paths:
   /v1/search:
+    parameters:
+      - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
+      - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
+      - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
+      - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
+      - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
+      - {name: gt, in: query, schema: {type: number}, description: "Above"}
+      - {name: lte, in: query, schema: {type: number}, description: "At most"}
+      - {name: lt, in: query, schema: {type: number}, description: "Below"}
+      - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
+      - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
+      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified. It may keep its place, unchecked, if it is the only late one and its probability is at least 0.99."}
+      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
+      - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The kind's by default; a stricter one spends the app's allowance for verification."}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
+      - {name: slack_m, in: query, schema: {type: number, minimum: 0, default: 0}, description: "Only for top, in an area that is ranked by distance. Take a match up to this many metres farther than the nearest, if that spares a read."}
+      - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
+      - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
+      - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name and attributes."}
+      - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
+      - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
     get:
       tags: [Search]
       summary: Find sensors whose reading is in a range
@@ -20,28 +42,32 @@ paths:
         A server that does not hold the sensors at a circle's centre lists the URLs of those that do in `Harbinger-Holders`, separated by spaces.
         With no area it names the holders of the kind's first shard, where such queries share their work.
       security: [{}, {key: []}, {operator: []}]
-      parameters:
-        - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
-        - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
-        - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
-        - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
-        - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
-        - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
-        - {name: gt, in: query, schema: {type: number}, description: "Above"}
-        - {name: lte, in: query, schema: {type: number}, description: "At most"}
-        - {name: lt, in: query, schema: {type: number}, description: "Below"}
-        - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
-        - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
-        - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified. It may keep its place, unchecked, if it is the only late one and its probability is at least 0.99."}
-        - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
-        - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The kind's by default; a stricter one spends the app's allowance for verification."}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
-        - {name: slack_m, in: query, schema: {type: number, minimum: 0, default: 0}, description: "Only for top, in an area that is ranked by distance. Take a match up to this many metres farther than the nearest, if that spares a read."}
-        - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
-        - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
-        - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name and attributes."}
-        - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
-        - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
+      responses:
+        "200":
+          description: The answer, or one page of it
+          headers:
+            Harbinger-Max-Age: {schema: {type: integer}, description: "The kind's max_age_s. A verified match that has run out may fall back on its forecast until its reading is this old, or as old as the search's own max_age_s."}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Answer"}}
+            application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}
+            application/vnd.harbinger.answer: {}
+            application/vnd.harbinger.packed: {}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Search]
+      operationId: searchShape
+      summary: Find sensors in a polygon, or along a route
+      description: >-
+        The same search, with its area in the body. It refuses `lat`, `lon`, `radius` and `bbox`.
+        For a line, each row has `along_m` in place of `distance_m`, and `top` ranks by that. For polygons, `top` lists the likeliest.
+        For the next page, post the same body to `next`. It changes nothing, and is safe to repeat.
+      security: [{}, {key: []}, {operator: []}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SearchShape"}
+            example: {intersects: {type: LineString, coordinates: [[-0.14, 51.5], [-0.12, 51.51]]}, buffer_m: 200}
       responses:
         "200":
           description: The answer, or one page of it
@@ -683,6 +709,17 @@ components:
       description: A refusal, in RFC 9457 form. 429 and 503 carry Retry-After.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
+    SearchShape:
+      type: object
+      required: [intersects]
+      properties:
+        intersects:
+          type: object
+          additionalProperties: true
+          description: >-
+            A GeoJSON Polygon, MultiPolygon or LineString of at most 10,000 points, or a Feature or collection that holds polygons or one line.
+            Edges are straight in longitude and latitude. One that spans more than 180 degrees crosses the antimeridian.
+        buffer_m: {type: number, minimum: 0, maximum: 100000, description: "How far from the geometry a sensor may be, in metres. A line needs more than 0."}
     Answer:
       type: object
       required: [candidates, counts, expected_matches, complete, missing, next, sent_at]
@@ -739,6 +776,7 @@ components:
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
         distance_m: {type: number, description: "Only for a circle"}
+        along_m: {type: number, description: "Only for a route: how far along it the point nearest to the sensor is"}
         name: {type: string, description: "Only if `fields` names it"}
         attributes: {type: object, additionalProperties: {type: string}, description: "Only if `fields` names it"}
         reading: {$ref: "#/components/schemas/Reading"}

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Code that searches asks an area what it needs to know, and not which shape it is. Code that must know the shape uses
  * {@link #match} or a switch with no default, so that the compiler finds every such place when a shape is added.
  */
-public sealed interface Area {
+public sealed interface Area permits Area.Circle, Area.Box, Area.Everywhere, DrawnArea {
     double EARTH_RADIUS_METERS = 6_371_008.8;
     Area EVERYWHERE = new Everywhere();
 
@@ -20,7 +20,11 @@ public sealed interface Area {
     record Point(double lat, double lon) {}
 
     /** Calls the function for this area's shape. It stands in for a switch in the modules that run on Java 17. */
-    <T> T match(Function<Circle, T> circle, Function<Box, T> box, Function<Everywhere, T> everywhere);
+    <T> T match(
+            Function<Circle, T> circle,
+            Function<Box, T> box,
+            Function<Everywhere, T> everywhere,
+            Function<DrawnArea, T> drawn);
 
     /** The place by which a query is routed and counted, and from which any distances are measured. Null for everywhere. */
     @Nullable
@@ -28,6 +32,11 @@ public sealed interface Area {
 
     /** Whether its sensors have distances. If so, {@code top} ranks by them and pages follow them. */
     boolean hasDistances();
+
+    /** Whether those distances are along a route, and not straight from the anchor. Rows then call them {@code along_m}. */
+    default boolean measuresAlong() {
+        return false;
+    }
 
     /** The greatest distance that a sensor in it can have. Infinite if it has no distances. */
     double reachMeters();
@@ -46,7 +55,11 @@ public sealed interface Area {
         }
 
         @Override
-        public <T> T match(Function<Circle, T> circle, Function<Box, T> box, Function<Everywhere, T> everywhere) {
+        public <T> T match(
+                Function<Circle, T> circle,
+                Function<Box, T> box,
+                Function<Everywhere, T> everywhere,
+                Function<DrawnArea, T> drawn) {
             return circle.apply(this);
         }
 
@@ -88,7 +101,11 @@ public sealed interface Area {
         }
 
         @Override
-        public <T> T match(Function<Circle, T> circle, Function<Box, T> box, Function<Everywhere, T> everywhere) {
+        public <T> T match(
+                Function<Circle, T> circle,
+                Function<Box, T> box,
+                Function<Everywhere, T> everywhere,
+                Function<DrawnArea, T> drawn) {
             return box.apply(this);
         }
 
@@ -120,7 +137,11 @@ public sealed interface Area {
 
     record Everywhere() implements Area {
         @Override
-        public <T> T match(Function<Circle, T> circle, Function<Box, T> box, Function<Everywhere, T> everywhere) {
+        public <T> T match(
+                Function<Circle, T> circle,
+                Function<Box, T> box,
+                Function<Everywhere, T> everywhere,
+                Function<DrawnArea, T> drawn) {
             return everywhere.apply(this);
         }
 

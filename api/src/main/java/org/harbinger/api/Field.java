@@ -12,6 +12,7 @@ public enum Field {
     AGE_S,
     LAT,
     LON,
+    /** For a route it is the distance along it, and is named {@code along_m}. */
     DISTANCE_M,
     READING,
     /** Only when asked for, as are attributes. */

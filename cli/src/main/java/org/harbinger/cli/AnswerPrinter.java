@@ -19,7 +19,13 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
     void print(List<Answer> pages) {
         Rows rows = new Rows(0);
         pages.forEach(page -> rows.addAll(page.rows()));
-        Table table = new Table("id", "distance_m", "label", "probability", "last value", "age_s");
+        Table table = new Table(
+                "id",
+                query.area().measuresAlong() ? "along_m" : "distance_m",
+                "label",
+                "probability",
+                "last value",
+                "age_s");
         List<Integer> candidates = IntStream.range(0, rows.size())
                 .filter(row -> rows.label(row) != Label.REJECTED)
                 .boxed()

@@ -1,5 +1,9 @@
 package org.harbinger.cli;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -7,7 +11,10 @@ import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
+import org.harbinger.wire.Parameters;
+import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +22,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Its options are the search's parameters, and go through the server's own parser. */
@@ -61,11 +69,24 @@ final class SearchCommand implements Callable<Integer> {
     @Nullable
     CommandSpec spec;
 
+    @Option(
+            names = "--intersects",
+            paramLabel = "FILE",
+            description = "A GeoJSON file with polygons or a route, instead of a circle or a box.")
+    @Nullable
+    Path geoJson;
+
+    @Option(
+            names = "--buffer-m",
+            paramLabel = "METRES",
+            description = "How far from the route or the polygons a sensor may be. A route needs it.")
+    double bufferMeters;
+
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         Query query = query();
         List<Answer> pages = new ArrayList<>();
         try (HarbingerClient client = cluster.connect()) {
@@ -79,7 +100,7 @@ final class SearchCommand implements Callable<Integer> {
         return 1;
     }
 
-    private Query query() {
+    private Query query() throws IOException {
         StringJoiner given = new StringJoiner("&");
         for (List<String> parameter : PARAMETERS) {
             String value = Objects.requireNonNull(spec)
@@ -93,7 +114,14 @@ final class SearchCommand implements Callable<Integer> {
                 given.add(parameter.get(0) + "=" + Url.encode(value));
             }
         }
-        return SearchUrl.parse(new Url(SearchUrl.PATH, given.toString()).parameters());
+        Parameters parameters = new Url(SearchUrl.PATH, given.toString()).parameters();
+        if (geoJson == null) {
+            Refusal.require(bufferMeters == 0, "--buffer-m", "works only with --intersects");
+            return SearchUrl.parse(parameters);
+        }
+        try (InputStream file = Files.newInputStream(geoJson)) {
+            return SearchUrl.parse(parameters, SearchBody.parseGeoJson(file, bufferMeters));
+        }
     }
 
     private static String optionFor(String parameter) {

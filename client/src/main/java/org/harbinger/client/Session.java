@@ -10,6 +10,7 @@ import org.harbinger.api.Query;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.AnswerDecoder;
 import org.harbinger.wire.Format;
+import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 
 /**
@@ -91,9 +92,10 @@ public final class Session {
     private ApiRequest<Arrival> requestFor(Query asked) {
         // Every row has a label, so one that was not sent would have to be made up.
         Query query = asked.withProjection(asked.projection().withFields(Field.LABEL));
+        byte[] body = SearchBody.of(query.area());
         return new ApiRequest<>(
                 ApiRequest.Kind.SEARCH,
-                waitMillis -> Line.Message.get(SearchUrl.of(query.withWaitMillis(waitMillis)), headers),
+                waitMillis -> Line.Message.search(SearchUrl.of(query.withWaitMillis(waitMillis)), headers, body),
                 TimeUnit.MILLISECONDS.toNanos(query.waitMillis()),
                 (response, server, sentNanos) -> new Arrival(
                         AnswerDecoder.decode(format, query, response.body(), response.length(), sentNanos)

@@ -20,6 +20,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -333,6 +334,7 @@ class BruteForceTest {
                                 ? west <= sensor.lon() && sensor.lon() <= east
                                 : west <= sensor.lon() || sensor.lon() <= east);
             case Area.Everywhere _ -> true;
+            case DrawnArea _ -> throw new AssertionError("ShapeSearchTest draws these");
         };
     }
 

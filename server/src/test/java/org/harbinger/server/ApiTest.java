@@ -25,8 +25,10 @@ import org.harbinger.api.Area;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Positions;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.RouteArea;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.index.Founding;
@@ -42,6 +44,7 @@ import org.harbinger.server.http.Route;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
+import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
 import org.junit.jupiter.api.AfterAll;
@@ -118,9 +121,75 @@ class ApiTest {
     }
 
     @Test
+    void aRouteOrAPolygonIsSearchedInEveryFormatAndPage() throws Exception {
+        for (int i = 0; i < 5; i++) {
+            ok("PUT", "/v1/sensors/on-route-" + i, "{'kind':'air-monitor','gateway':'g','lat':0,'lon':20.0" + i + "}");
+        }
+        String search = "/v1/search?kind=air-monitor&gte=5&wait_ms=0";
+        String route = "{'intersects':{'type':'LineString','coordinates':[[20.03,0.0001],[20,0.0001]]},'buffer_m':12}";
+        List<String> rows = new ArrayList<>();
+        for (String next = search + "&limit=1&fields=along_m"; next != null; ) {
+            JsonNode page = ok("POST", next, route);
+            page.path("candidates")
+                    .forEach(row -> rows.add(row.path("id").asString() + " "
+                            + row.path("along_m").asInt()));
+            next = page.path("next").stringValue(null);
+        }
+        assertThat(rows).containsExactly("on-route-3 0", "on-route-2 1111", "on-route-1 2223", "on-route-0 3335");
+        assertThat(ok("POST", search + "&format=geojson", route).findValues("along_m"))
+                .hasSize(4);
+
+        // It is large enough to be read and searched off the loop.
+        String edge = IntStream.range(0, 2_000)
+                .mapToObj(i -> "[20.025," + (i / 1000.0 - 1) + "],")
+                .collect(Collectors.joining());
+        String polygon = "{'intersects':{'type':'Polygon','coordinates':[[[19,0]," + edge + "[19,0]]]}}";
+        assertThat(ok("POST", search, polygon).findValuesAsString("id"))
+                .containsExactlyInAnyOrder("on-route-0", "on-route-1", "on-route-2");
+
+        for (Format format : List.of(Format.JSON, Format.PACKED, Format.BINARY)) {
+            try (HarbingerClient client = HarbingerClient.to(url).format(format).build()) {
+                Area area = RouteArea.of(Positions.ofLonLat(20.045, 0, 20, 0), 10);
+                Query query = Query.of("air-monitor", area, Range.atLeast(5), Mode.TOP)
+                        .withWaitMillis(0);
+                var found = client.search(query).join().rows();
+                assertThat(found.id(0)).isEqualTo("on-route-4");
+                assertThat(found.distanceMeters(0)).isBetween(555.9, 556.0);
+            }
+        }
+        for (int i = 0; i < 5; i++) {
+            ok("DELETE", "/v1/sensors/on-route-" + i, "");
+        }
+    }
+
+    @Test
+    void aBadShapeIsRefusedByName() throws Exception {
+        String search = "/v1/search?kind=air-monitor&gte=5";
+        String line = "{'intersects':{'type':'LineString','coordinates':[[0,0],[1,1]]}";
+        String bowTie = "{'intersects':{'type':'Polygon','coordinates':[[[0,0],[1,1],[1,0],[0,1],[0,0]]]}}";
+        assertThat(refusal(400, "POST", search, bowTie)).isEqualTo("intersects");
+        assertThat(refusal(400, "POST", search, bowTie + " ".repeat(10_000))).isEqualTo("intersects");
+        assertThat(refusal(400, "POST", search, line + "}")).isEqualTo("buffer_m");
+        assertThat(refusal(400, "POST", search + "&radius=5", line + ",'buffer_m':5}"))
+                .isEqualTo("radius");
+        assertThat(refusal(400, "POST", search, "")).isEqualTo("body");
+    }
+
+    @Test
+    void aBrowserMayPostASearchButNoWrite() throws Exception {
+        Map<String, String> asking = Map.of("Origin", "https://app.example", "Access-Control-Request-Method", "POST");
+        var allowed = fetch("OPTIONS", SEARCH, "", asking).headers();
+        assertThat(allowed.firstValue("access-control-allow-methods")).hasValue("GET, POST");
+        assertThat(allowed.firstValue("access-control-allow-headers")).hasValue("x-api-key, content-type");
+        assertThat(fetch("OPTIONS", "/v1/sensors/x", "", asking).headers().firstValue("access-control-allow-methods"))
+                .hasValue("GET");
+    }
+
+    @Test
     void everyWriteNeedsTheOperatorsToken() throws Exception {
         for (Route route : server.routes()) {
-            if (!route.method().name().equals("GET") || route.access() == Route.Access.OPERATOR) {
+            boolean reads = route.method().name().equals("GET") || route.path().equals(SearchUrl.PATH);
+            if (!reads || route.access() == Route.Access.OPERATOR) {
                 String path = route.path().replaceAll("\\{\\w+}", "x");
                 call(401, route.method().name(), path, "", Map.of());
                 call(401, route.method().name(), path, "", Map.of("Authorization", "Bearer " + token + "x"));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -30,9 +31,13 @@ final class OpenApi {
         document.path("paths")
                 .forEachEntry((path, methods) -> methods.forEachEntry((method, operation) -> {
                     if (operation.isObject()) {
-                        operations.put(
-                                method.toUpperCase(Locale.ROOT) + " " + path,
-                                operation.path("parameters").findValuesAsString("name"));
+                        List<String> names = new ArrayList<>();
+                        methods.path("parameters")
+                                .valueStream()
+                                .filter(shared -> shared.path("in").asString("").equals("query"))
+                                .forEach(shared -> names.add(shared.path("name").asString()));
+                        names.addAll(operation.path("parameters").findValuesAsString("name"));
+                        operations.put(method.toUpperCase(Locale.ROOT) + " " + path, names);
                     }
                 }));
         return operations;

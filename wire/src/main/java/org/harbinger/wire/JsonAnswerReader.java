@@ -135,7 +135,7 @@ final class JsonAnswerReader {
                 case "probability" -> probability = isNull() ? Float.NaN : in.getFloatValue();
                 case "lat" -> lat = in.getDoubleValue();
                 case "lon" -> lon = in.getDoubleValue();
-                case "distance_m" -> distanceMeters = in.getDoubleValue();
+                case "distance_m", "along_m" -> distanceMeters = in.getDoubleValue();
                 case "verified_for_ms" -> verifiedForMillis = in.getIntValue();
                 case "age_s" -> ageSeconds = in.getIntValue();
                 case "name" -> sensorName = in.getString();

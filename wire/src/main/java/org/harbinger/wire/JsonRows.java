@@ -9,6 +9,7 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
@@ -37,6 +38,7 @@ final class JsonRows {
     private static final Literal PROBABILITY = Literal.of(",\"probability\":");
     private static final Literal AGE = Literal.of(",\"age_s\":");
     private static final Literal DISTANCE = Literal.of(",\"distance_m\":");
+    private static final Literal ALONG = Literal.of(",\"along_m\":");
     private static final Literal NAME = Literal.of(",\"name\":");
     private static final Literal ATTRIBUTES = Literal.of(",\"attributes\":{");
 
@@ -55,10 +57,13 @@ final class JsonRows {
 
     private final boolean geo;
     private final int fieldBits;
+    private final Literal distance;
     private final int mostRowBytes;
     private final TileText speller = new TileText();
 
-    JsonRows(boolean geo, Projection shown) {
+    JsonRows(boolean geo, Query query) {
+        Projection shown = query.projection();
+        this.distance = query.area().measuresAlong() ? ALONG : DISTANCE;
         this.geo = geo;
         this.fieldBits = shown.fieldBits() & ~(geo ? LAT_BIT | LON_BIT : 0);
         this.mostRowBytes = MAX_ROW_BYTES + (shown.hasTexts() ? MAX_TEXTS_BYTES : 0);
@@ -119,7 +124,7 @@ final class JsonRows {
         at = place(json, at, tile, index, text);
         double distanceMeters = rows.distanceMeters(row);
         if (shows(DISTANCE_M_BIT) && !Double.isNaN(distanceMeters)) {
-            at = JsonText.twoPlaces(json, DISTANCE.write(json, at), (long) (distanceMeters * 100));
+            at = JsonText.twoPlaces(json, distance.write(json, at), (long) (distanceMeters * 100));
         }
         at = shows(READING_BIT) ? reading(json, at, tile, index, text) : at;
         at = shows(NAME_BIT | ATTRIBUTES_BIT) ? nameAndAttributes(json, at, rows, row) : at;

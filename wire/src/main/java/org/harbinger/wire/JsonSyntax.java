@@ -33,7 +33,7 @@ final class JsonSyntax implements AnswerSyntax {
         this.geo = format == Format.GEOJSON;
         this.query = query;
         this.shown = query.projection();
-        this.writer = new JsonRows(geo, shown);
+        this.writer = new JsonRows(geo, query);
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
@@ -30,16 +31,20 @@ public final class SearchUrl {
     private static final Map<String, Field> FIELDS =
             Arrays.stream(Field.values()).collect(Collectors.toMap(Field::member, field -> field));
 
+    private static final Map<String, Field> OTHER_NAMES =
+            Map.of("verified_for_ms", Field.LABEL, "along_m", Field.DISTANCE_M);
+
     private SearchUrl() {}
 
-    /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out. */
+    /** The path and query that {@link #parse} turns back into {@code query}. Defaults are left out, and so is an area that goes in the {@link SearchBody}. */
     public static String of(Query query) {
         StringBuilder url = new StringBuilder(160).append(PATH + "?kind=").append(Url.encode(query.kind()));
         url.append(query.area()
                 .<String>match(
                         circle -> "&lat=" + circle.lat() + "&lon=" + circle.lon() + "&radius=" + circle.radiusMeters(),
                         box -> "&bbox=" + box.west() + "," + box.south() + "," + box.east() + "," + box.north(),
-                        everywhere -> ""));
+                        everywhere -> "",
+                        drawn -> ""));
         Range range = query.range();
         url.append(bounds(range));
         Query defaults = Query.of(query.kind(), query.area(), range, query.mode());
@@ -103,6 +108,14 @@ public final class SearchUrl {
                 given.number("slack_m", 0));
     }
 
+    /** Reads a search whose area came in its body. */
+    public static Query parse(Parameters given, DrawnArea area) {
+        for (String name : List.of("bbox", "lat", "lon", "radius")) {
+            Refusal.require(!given.has(name), name, "cannot be used together with " + DrawnArea.GEOMETRY);
+        }
+        return parse(given).withArea(area);
+    }
+
     private static Attributes where(Parameters given) {
         Map<String, String> wanted = given.under("where.");
         if (given.has("where")) {
@@ -130,7 +143,7 @@ public final class SearchUrl {
     }
 
     private static Field field(String member) {
-        Field field = FIELDS.get(member.equals("verified_for_ms") ? "label" : member.strip());
+        Field field = OTHER_NAMES.getOrDefault(member.strip(), FIELDS.get(member.strip()));
         if (field == null) {
             throw Refusal.invalid(
                     "fields", "has no '" + member + "'; it takes " + members(List.of(Field.values()), ", "));

@@ -1,5 +1,6 @@
 package org.harbinger.client.transport;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,16 @@ public interface Line {
     record Message(String method, String target, Map<String, String> headers, byte[] body) {
         public static Message get(String target, Map<String, String> headers) {
             return new Message("GET", target, headers, new byte[0]);
+        }
+
+        /** A search is a GET, unless it has a body. */
+        public static Message search(String target, Map<String, String> headers, byte[] body) {
+            if (body.length == 0) {
+                return get(target, headers);
+            }
+            Map<String, String> typed = new LinkedHashMap<>(headers);
+            typed.put("content-type", "application/json");
+            return new Message("POST", target, typed, body);
         }
     }
 

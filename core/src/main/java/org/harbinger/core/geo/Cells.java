@@ -10,6 +10,7 @@ import com.google.common.geometry.S2Region;
 import com.google.common.geometry.S2RegionCoverer;
 import java.util.ArrayList;
 import org.harbinger.api.Area;
+import org.harbinger.api.DrawnArea;
 
 /** S2 leaf cells, numbered from 0 along the Hilbert curve so that they compare as plain longs. */
 public final class Cells {
@@ -93,7 +94,15 @@ public final class Cells {
             box = box.union(new S2Cell(id).getRectBound().intersection(whole));
             cell += 1L << (2 * levelsUp);
         }
-        S2LatLngRect result = box.isEmpty() ? whole : box;
+        return inDegrees(box.isEmpty() ? whole : box);
+    }
+
+    /** A box around all of an area. */
+    public static Area.Box bounds(Area area) {
+        return inDegrees(regionOf(area).getRectBound());
+    }
+
+    private static Area.Box inDegrees(S2LatLngRect result) {
         return new Area.Box(
                 Math.clamp(result.lngLo().degrees(), -180, 180),
                 Math.clamp(result.latLo().degrees(), -90, 90),
@@ -120,6 +129,7 @@ public final class Cells {
                         .expanded(S2LatLng.fromRadians(marginRadians, marginRadians))
                         .polarClosure();
             case Area.Everywhere _ -> S2LatLngRect.full();
+            case DrawnArea drawn -> BoundingBoxes.around(drawn, MARGIN_METERS);
         };
     }
 }

@@ -1,12 +1,14 @@
 package org.harbinger.core.geo;
 
 import org.harbinger.api.Area;
+import org.harbinger.api.PolygonArea;
+import org.harbinger.api.RouteArea;
 
 /**
  * An {@link Area} prepared for testing many points. An index first asks about its boxes, none of which may cross the antimeridian,
  * and then measures the points of those that are left.
  */
-public sealed interface Shape permits BoxShape, CircleShape {
+public sealed interface Shape permits BoxShape, CircleShape, PolygonShape, RouteShape, UnionShape {
     static Shape of(Area area) {
         return of(area, 0);
     }
@@ -17,7 +19,14 @@ public sealed interface Shape permits BoxShape, CircleShape {
             case Area.Circle circle -> new CircleShape(circle, holeMeters);
             case Area.Box box -> new BoxShape(box.south(), box.north(), box.west(), box.east());
             case Area.Everywhere _ -> new BoxShape(-90, 90, -180, 180);
+            case PolygonArea polygons -> DrawnShapes.of(polygons);
+            case RouteArea route -> DrawnShapes.of(route, holeMeters);
         };
+    }
+
+    /** A shape that holds all of an area and is always quick: its own, or a box if it is {@linkplain DrawnShapes#isIntricate intricate}. */
+    static Shape around(Area area) {
+        return of(DrawnShapes.isIntricate(area) ? Cells.bounds(area) : area);
     }
 
     /** Whether any point of a box may be inside. */

@@ -115,8 +115,24 @@ final class Places {
         quietBelow = asked[(int) (places * QUIET_SHARE)];
     }
 
-    /** A wide query is like any other within a good part of its radius. */
     private int herdBucket(Area area) {
+        return area.match(
+                this::herdBucketByAnchor,
+                this::herdBucketByAnchor,
+                this::herdBucketByAnchor,
+                Places::herdBucketByCorners);
+    }
+
+    /** Routes from one station are no herd if they go different ways. */
+    private static int herdBucketByCorners(Area area) {
+        Area.Box box = Cells.bounds(area);
+        long southWest = Cells.of(box.south(), box.west()) >>> PLACE_SHIFT;
+        long northEast = Cells.of(box.north(), box.east()) >>> PLACE_SHIFT;
+        return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(southWest) + northEast) & (HERD_BUCKETS - 1);
+    }
+
+    /** A wide query is like any other within a good part of its radius. */
+    private int herdBucketByAnchor(Area area) {
         Rush rush = latestRush;
         Area.Point anchor = area.anchor();
         if (rush != null && anchor != null && rush.holds(anchor, area.reachMeters())) {

@@ -59,10 +59,13 @@ final class Sampler {
         // So few of a herd are left that each is worth more study.
         Part part = places.part(query.area(), nowMillis);
         float visits = part == Part.CROWDED ? 5 * visitsPerQuery : visitsPerQuery;
+        int cost = visits(scope) + NamedSensors.VISITS_PER_NAME * NamedSensors.count(query, scope);
+        long luck = HashCommon.murmurHash3(ticket);
         // The second term thins a burst that the last second gave no warning of.
-        float chance = Math.min(1, Math.min(visits, 2 * VISITS_PER_SECOND / inSecond) / visits(scope));
-        if (scope.size() > 0 && (HashCommon.murmurHash3(ticket) >>> 40) < (long) (chance * (1 << 24))) {
+        float chance = Math.min(1, Math.min(visits, 2 * VISITS_PER_SECOND / inSecond) / cost);
+        if (scope.size() > 0 && (luck >>> 40) < (long) (chance * (1 << 24))) {
             queue.offer(Samples.of(query, scope, table, slot -> valuation.isOld(slot, query.range(), nowMillis))
+                    .addAllSensorIds(NamedSensors.ids(query, scope, table, luck))
                     .setApp(app)
                     .setWeight(share / chance)
                     .setPart(part.ordinal())

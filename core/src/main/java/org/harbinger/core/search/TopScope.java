@@ -82,8 +82,7 @@ final class TopScope {
                     if (expected >= wanted && likely >= limit) {
                         scope.stopsEarly = true;
                         scope.size = at + 1;
-                        float neededMeters = (float) Math.clamp(meters[at] / Math.sqrt(wanted), 1, 10_000);
-                        reachMetersPerRootMatch += 0.1f * (neededMeters - reachMetersPerRootMatch);
+                        learnReach(area, meters[at] / Math.sqrt(wanted));
                         return visits;
                     }
                 }
@@ -93,6 +92,13 @@ final class TopScope {
             }
             searchedMeters = reachMeters;
             reachMeters = Math.min(area.reachMeters(), reachMeters * 1.7);
+        }
+    }
+
+    /** How far along a route its matches are says nothing of how far a circle must reach. */
+    private void learnReach(Area area, double neededMeters) {
+        if (!area.measuresAlong()) {
+            reachMetersPerRootMatch += 0.1f * ((float) Math.clamp(neededMeters, 1, 10_000) - reachMetersPerRootMatch);
         }
     }
 

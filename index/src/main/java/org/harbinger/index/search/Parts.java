@@ -146,7 +146,7 @@ record Parts(List<ShardPart> all) {
                 }
             }
         }
-        Shape shape = Shape.of(area);
+        Shape shape = Shape.around(area);
         for (ShardPart part : all) {
             for (Mover mover : part.movers()) {
                 boolean belongs = mover.getStep() == Step.STEP_ARRIVED

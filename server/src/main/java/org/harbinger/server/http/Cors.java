@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
+import java.util.stream.Collectors;
 import org.harbinger.wire.SearchUrl;
 
 /** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
@@ -21,11 +22,14 @@ final class Cors {
 
     /** Answers a method that the path has no route for: a browser's preflight, or a mistake. */
     static Reply replyToOtherMethod(HttpMethod method, Router.Match match) {
-        Route get = match.routeFor(HttpMethod.GET);
-        if (method.equals(HttpMethod.OPTIONS) && get != null && get.access() == Route.Access.APP) {
+        String forApps = match.routes().stream()
+                .filter(route -> route.access() == Route.Access.APP)
+                .map(route -> route.method().name())
+                .collect(Collectors.joining(", "));
+        if (method.equals(HttpMethod.OPTIONS) && !forApps.isEmpty()) {
             return allowAnyOrigin(Reply.bare(HttpResponseStatus.NO_CONTENT, Content.of(new byte[0])))
-                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET")
-                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "x-api-key")
+                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, forApps)
+                    .with(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "x-api-key, content-type")
                     .with(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, "86400");
         }
         return Reply.problem(HttpResponseStatus.METHOD_NOT_ALLOWED, "this path takes " + match.methods(), null)

@@ -217,6 +217,8 @@ public record Scenario(
      * city; an empty option means the API's default.
      *
      * @param mode "reliable", "top" or "count"
+     * @param shape "polygon" or "route", drawn in place of the circle
+     * @param points about how many points that shape has
      * @param app the app that sends it, with a key of its own
      */
     public record QuerySpec(
@@ -231,5 +233,7 @@ public record Scenario(
             OptionalDouble confidence,
             OptionalInt maxAgeSeconds,
             OptionalDouble slackMeters,
+            Optional<String> shape,
+            OptionalInt points,
             Optional<String> app) {}
 }

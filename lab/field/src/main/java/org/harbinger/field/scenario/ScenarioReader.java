@@ -210,6 +210,8 @@ final class ScenarioReader {
                 "confidence",
                 "max_age_s",
                 "slack_m",
+                "shape",
+                "points",
                 "app");
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
@@ -229,6 +231,8 @@ final class ScenarioReader {
                 query.optionalNumber("confidence", 0.5, 1),
                 query.optionalCount("max_age_s", 1, 86_400),
                 query.optionalNumber("slack_m", 0, MOST_METERS),
+                query.has("shape") ? Optional.of(query.oneOf("shape", List.of("polygon", "route"))) : Optional.empty(),
+                query.optionalCount("points", 12, 10_000),
                 query.has("app") ? Optional.of(query.text("app")) : Optional.empty());
     }
 

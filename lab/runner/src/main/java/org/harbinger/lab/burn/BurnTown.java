@@ -52,6 +52,17 @@ final class BurnTown {
             events: []
             """;
 
+    /** Those of 200 points are searched on the background threads. */
+    private static final String SHAPE_QUERIES = """
+                - {share: 0.3, kind: bike-dock, shape: polygon, radius_m: [300, 600], min: [0, 5], confidence: 1}
+                - {share: 0.3, kind: parking-bay, shape: route, points: 200, radius_m: [700], min: [0, 1], confidence: 1}
+                - {share: 0.1, kind: bike-dock, shape: route, radius_m: [400, 900], min: [1], mode: top, limit: 5, confidence: 1}
+                - {share: 0.1, kind: parking-bay, shape: polygon, points: 200, radius_m: [600], min: [0], limit: 20, wait_ms: 0}
+                - {share: 0.1, kind: bike-dock, shape: route, radius_m: [900], min: [0], limit: 15, wait_ms: 0}
+                - {share: 0.05, kind: parking-bay, shape: polygon, radius_m: [400], min: [1], mode: count}
+                - {share: 0.05, kind: bike-dock, shape: polygon, points: 200, radius_m: [500], min: [1], mode: top}
+            """;
+
     private static final long STORM_MILLIS = 100_000;
     private static final int SHARD_SENSORS = 60;
     private static final int DIRECTORY_PARTITIONS = 2;
@@ -80,6 +91,13 @@ final class BurnTown {
         return armed.withEvents(Stream.concat(town.events().stream(), storms)
                 .sorted(Comparator.comparingLong(Event::atMillis))
                 .toList());
+    }
+
+    /** The same town, where half of the steady queries are about polygons and routes. */
+    static Scenario withShapes(Scenario town) {
+        return town.withTraffic(
+                Scenario.parse(SCENARIO.replace("events: []", SHAPE_QUERIES + "events: []"), "the shapes")
+                        .traffic());
     }
 
     /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */

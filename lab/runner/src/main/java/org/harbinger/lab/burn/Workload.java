@@ -25,6 +25,9 @@ final class Workload {
     /** Half of the sensors send uplinks in the seeds of these millions. Others keep the plans that they had. */
     private static final List<Long> UPLINK_MILLIONS = List.of(15L, 25L);
 
+    /** Apps also ask about polygons and routes in the seeds of these millions. */
+    private static final List<Long> SHAPE_MILLIONS = List.of(18L, 28L);
+
     private Workload() {}
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
@@ -62,6 +65,9 @@ final class Workload {
         events.sort(Comparator.comparingLong(Event::atMillis));
         Scenario played =
                 seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
+        if (SHAPE_MILLIONS.contains(seed / 1_000_000)) {
+            return BurnTown.withShapes(played);
+        }
         return UPLINK_MILLIONS.contains(seed / 1_000_000)
                 ? played.withUplinks(new Scenario.UplinkSpec(0.5, Plan.logUniform(random, 5_000, 300_000)))
                 : played;

@@ -16,6 +16,8 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.AreaCodec;
+import org.harbinger.core.geo.wire.AreaSpec;
 import org.harbinger.lab.traffic.PlannedQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -181,23 +183,16 @@ final class Codec {
         return maxAgeSeconds == 0 ? query : query.withMaxAgeSeconds(maxAgeSeconds);
     }
 
-    /** An area is told by how many numbers it has. */
     private static void writeArea(DataOutput out, Area area) throws IOException {
-        double[] numbers = switch (area) {
-            case Area.Circle circle -> new double[] {circle.lat(), circle.lon(), circle.radiusMeters()};
-            case Area.Box box -> new double[] {box.west(), box.south(), box.east(), box.north()};
-            case Area.Everywhere _ -> new double[0];
-        };
-        out.writeByte(numbers.length);
-        writeDoubles(out, numbers);
+        byte[] spec = AreaCodec.encode(area).toByteArray();
+        out.writeInt(spec.length);
+        out.write(spec);
     }
 
     private static Area readArea(DataInput in) throws IOException {
-        return switch (in.readByte()) {
-            case 3 -> new Area.Circle(in.readDouble(), in.readDouble(), in.readDouble());
-            case 4 -> new Area.Box(in.readDouble(), in.readDouble(), in.readDouble(), in.readDouble());
-            default -> Area.EVERYWHERE;
-        };
+        byte[] spec = new byte[in.readInt()];
+        in.readFully(spec);
+        return AreaCodec.decode(AreaSpec.parseFrom(spec));
     }
 
     private static void writeAnswer(DataOutput out, Answer answer) throws IOException {

@@ -1,6 +1,12 @@
 package org.harbinger.lab.evidence;
 
+import java.awt.geom.Line2D;
+import java.awt.geom.Path2D;
+import java.util.List;
 import org.harbinger.api.Area;
+import org.harbinger.api.PolygonArea;
+import org.harbinger.api.Positions;
+import org.harbinger.api.RouteArea;
 
 /** Plain spherical geometry, kept apart from the product's so that the two check each other. */
 public final class Geometry {
@@ -23,7 +29,45 @@ public final class Geometry {
                 yield Math.max(beyondSide, Math.max(box.south() - lat, lat - box.north())) * METERS_PER_DEGREE;
             }
             case Area.Everywhere _ -> -RADIUS_METERS;
+            case RouteArea route -> metersToEdges(route.line(), lat, lon) - route.bufferMeters();
+            case PolygonArea(List<PolygonArea.Polygon> polygons, double bufferMeters) ->
+                polygons.stream()
+                                .mapToDouble(polygon -> metersOutside(polygon, lat, lon))
+                                .min()
+                                .orElseThrow()
+                        - bufferMeters;
         };
+    }
+
+    /** By Java 2D, where the product uses JTS. It is right for a polygon under 180 degrees wide. */
+    private static double metersOutside(PolygonArea.Polygon polygon, double lat, double lon) {
+        double firstLon = polygon.rings().getFirst().lon(0);
+        Path2D outline = new Path2D.Double(Path2D.WIND_EVEN_ODD);
+        double meters = Double.POSITIVE_INFINITY;
+        for (Positions ring : polygon.rings()) {
+            outline.moveTo(eastOf(firstLon, ring.lon(0)), ring.lat(0));
+            for (int i = 1; i < ring.size(); i++) {
+                outline.lineTo(eastOf(firstLon, ring.lon(i)), ring.lat(i));
+            }
+            meters = Math.min(meters, metersToEdges(ring, lat, lon));
+        }
+        return outline.contains(eastOf(firstLon, lon), lat) ? -meters : meters;
+    }
+
+    /** On a flat map around the place, which is right to a centimetre within 400 m. */
+    private static double metersToEdges(Positions line, double lat, double lon) {
+        double scale = Math.cos(Math.toRadians(lat));
+        double least = Double.POSITIVE_INFINITY;
+        for (int i = 1; i < line.size(); i++) {
+            double fromX = eastOf(lon, line.lon(i - 1)) * scale;
+            double toX = fromX + eastOf(line.lon(i - 1), line.lon(i)) * scale;
+            least = Math.min(least, Line2D.ptSegDistSq(fromX, line.lat(i - 1), toX, line.lat(i), 0, lat));
+        }
+        return Math.sqrt(least) * METERS_PER_DEGREE;
+    }
+
+    private static double eastOf(double fromLon, double lon) {
+        return lon - fromLon - 360 * Math.rint((lon - fromLon) / 360);
     }
 
     /** The angle between two longitudes, the short way round. */

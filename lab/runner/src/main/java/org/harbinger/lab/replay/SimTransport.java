@@ -24,6 +24,7 @@ import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Problem;
+import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.Url;
 import org.slf4j.Logger;
@@ -112,7 +113,9 @@ final class SimTransport implements Transport {
         }
         ServerClock clock = life.node().clock();
         long arrivedNanos = clock.monotonicNanos();
-        Query query = SearchUrl.parse(url.parameters());
+        Query query = message.body().length == 0
+                ? SearchUrl.parse(url.parameters())
+                : SearchUrl.parse(url.parameters(), SearchBody.parse(message.body()));
         String app = message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
         return Futures.attempt(() -> life.node().search(query, app, on))
                 .handle((answer, failure) ->

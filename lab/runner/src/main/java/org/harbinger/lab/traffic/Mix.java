@@ -40,7 +40,10 @@ final class Mix {
         QuerySpec line = lines.get(index);
         Area area = line.radiusMeters().isEmpty()
                 ? Area.EVERYWHERE
-                : places.circleNear(place, JITTER_METERS, pick(line.radiusMeters(), 0, random), random);
+                : Shapes.draw(
+                        line,
+                        places.circleNear(place, JITTER_METERS, pick(line.radiusMeters(), 0, random), random),
+                        random);
         Range range = new Range(
                 pick(line.min(), Double.NEGATIVE_INFINITY, random), pick(line.max(), Double.POSITIVE_INFINITY, random));
         Query plain = Query.of(line.kind(), area, range, modes.get(index));

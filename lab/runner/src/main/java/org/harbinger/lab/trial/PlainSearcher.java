@@ -19,6 +19,7 @@ import org.harbinger.client.transport.Transport;
 import org.harbinger.wire.AnswerDecoder;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Problem;
+import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,9 @@ final class PlainSearcher implements Searcher {
             this.lane = lane;
             this.server = server;
             sentNanos = lane.transport.monotonicNanos();
-            exchange = lane.lines.get(server).send(Line.Message.get(SearchUrl.of(page), headers), this);
+            exchange = lane.lines
+                    .get(server)
+                    .send(Line.Message.search(SearchUrl.of(page), headers, SearchBody.of(page.area())), this);
         }
 
         boolean isOver(long nowNanos) {

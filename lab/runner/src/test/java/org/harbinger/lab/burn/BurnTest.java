@@ -25,6 +25,11 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWithPolygonsAndRoutesPasses() {
+        assertThat(Burn.run(18_000_001, _ -> {}).failures()).isEmpty();
+    }
+
+    @Test
     void aSeedWithArmedSensorsPasses() {
         Burn.Result result = Burn.run(4, _ -> {});
 

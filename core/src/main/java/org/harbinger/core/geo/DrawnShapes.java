@@ -1,0 +1,129 @@
+package org.harbinger.core.geo;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.Weigher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import org.harbinger.api.Area;
+import org.harbinger.api.DrawnArea;
+import org.harbinger.api.PolygonArea;
+import org.harbinger.api.Positions;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.RouteArea;
+import org.locationtech.jts.geom.Coordinate;
+import org.locationtech.jts.operation.valid.IsValidOp;
+import org.locationtech.jts.operation.valid.TopologyValidationError;
+
+/**
+ * Checks polygons and routes, and prepares their {@link Shape}s. It keeps the latest, since one query needs its shape for each
+ * shard, wait and page, and apps ask about the same ones again. Thread-safe.
+ */
+public final class DrawnShapes {
+    /** The work for one sensor can grow with the points, as it does inside a star. */
+    private static final int FEW_POINTS = 128;
+
+    /** So many are indexed in about 0.1 ms. */
+    private static final int FEW_PIECES = 1_000;
+
+    /** Enough to go once round the Earth. */
+    private static final int MOST_PIECES = DrawnArea.MAX_POINTS + (int) (360 / LineIndex.PIECE_DEGREES);
+
+    private static final int CACHE_BYTES = 8 << 20;
+    private static final int ENTRY_BYTES = 500;
+    private static final int POLYGON_BYTES_PER_POINT = 200;
+
+    private static final LoadingCache<Positions, LineIndex> LINES = cache(
+            line -> new LineIndex(FlatMap.line(line)),
+            (line, index) -> ENTRY_BYTES + 2 * Double.BYTES * line.size() + index.heapBytes());
+
+    private static final LoadingCache<PolygonArea, Shape> POLYGONS = cache(
+            DrawnShapes::prepare,
+            (area, _) -> ENTRY_BYTES + POLYGON_BYTES_PER_POINT * points(area) + 5 * Double.BYTES * (int) pieces(area));
+
+    private DrawnShapes() {}
+
+    private static <K, V> LoadingCache<K, V> cache(Function<K, V> maker, Weigher<K, V> heapBytes) {
+        // With more segments, each would have too little room for one large shape.
+        return CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumWeight(CACHE_BYTES)
+                .weigher(heapBytes)
+                .build(CacheLoader.from(maker::apply));
+    }
+
+    static Shape of(RouteArea route, double holeMeters) {
+        return new RouteShape(LINES.getUnchecked(route.line()), route.bufferMeters(), holeMeters, route.reachMeters());
+    }
+
+    static Shape of(PolygonArea area) {
+        return POLYGONS.getUnchecked(area);
+    }
+
+    private static Shape prepare(PolygonArea area) {
+        List<Shape> parts = new ArrayList<>();
+        area.polygons().forEach(polygon -> parts.add(new PolygonShape(polygon)));
+        for (Coordinate[] ring : bufferedLines(area)) {
+            parts.add(new RouteShape(new LineIndex(ring), area.bufferMeters(), 0, Double.POSITIVE_INFINITY));
+        }
+        return parts.size() == 1 ? parts.getFirst() : new UnionShape(parts);
+    }
+
+    /** Whether preparing or searching an area may take too long for an event loop. */
+    public static boolean isIntricate(Area area) {
+        return area.match(
+                _ -> false, _ -> false, _ -> false, drawn -> points(drawn) > FEW_POINTS || pieces(drawn) > FEW_PIECES);
+    }
+
+    /** Refuses what an area's own constructor cannot find. It may take a second for the worst polygons. */
+    public static void requireValid(DrawnArea area) {
+        Refusal.require(
+                pieces(area) <= MOST_PIECES,
+                DrawnArea.GEOMETRY,
+                "is too long for a buffer: its edges may span 360 degrees in all");
+        if (area instanceof PolygonArea drawn) {
+            drawn.polygons().forEach(DrawnShapes::requireValid);
+        }
+    }
+
+    private static void requireValid(PolygonArea.Polygon polygon) {
+        IsValidOp check = new IsValidOp(FlatMap.polygon(polygon));
+        // Shapefiles write a hole that touches its shell in this way, and its meaning is plain.
+        check.setSelfTouchingRingFormingHoleValid(true);
+        TopologyValidationError error = check.getValidationError();
+        if (error != null) {
+            Coordinate near = error.getCoordinate();
+            throw Refusal.invalid(
+                    DrawnArea.GEOMETRY,
+                    String.format(
+                            Locale.ROOT,
+                            "has an invalid polygon: %s near [%.6f, %.6f]",
+                            error.getMessage().toLowerCase(Locale.ROOT),
+                            Math.IEEEremainder(near.x, 360),
+                            near.y));
+        }
+    }
+
+    private static int points(DrawnArea area) {
+        return area.matchDrawn(
+                polygons -> polygons.rings().stream().mapToInt(Positions::size).sum(),
+                route -> route.line().size());
+    }
+
+    private static long pieces(DrawnArea area) {
+        return bufferedLines(area).stream().mapToLong(LineIndex::pieces).sum();
+    }
+
+    private static List<Coordinate[]> bufferedLines(DrawnArea area) {
+        return switch (area) {
+            case RouteArea route -> List.<Coordinate[]>of(FlatMap.line(route.line()));
+            case PolygonArea polygons
+            when polygons.bufferMeters() > 0 ->
+                polygons.rings().stream().map(FlatMap::ring).toList();
+            case PolygonArea _ -> List.of();
+        };
+    }
+}

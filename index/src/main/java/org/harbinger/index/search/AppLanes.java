@@ -1,0 +1,75 @@
+package org.harbinger.index.search;
+
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+
+/**
+ * Runs work that is too long for a loop on the background threads. Each app has a lane that uses at most half of them, and that
+ * goes to the back of their queue after each task. So one app's costly shapes leave room for others, and for snapshots. Thread-safe.
+ */
+final class AppLanes {
+    /** Work that has waited this long is refused as an overload. */
+    private static final long PATIENCE_NANOS = 2_000_000_000;
+
+    private final Executor background;
+    private final Clock clock;
+    private final int threadsPerLane;
+    /** Only the operator makes apps, so it stays small. */
+    private final Map<String, Lane> lanes = new ConcurrentHashMap<>();
+
+    AppLanes(Host host) {
+        this.background = host.background();
+        this.clock = host.clock();
+        this.threadsPerLane = Math.max(1, host.queryLoops().size() / 2);
+    }
+
+    /** Completes on {@code loop}. */
+    <T> CompletableFuture<T> run(String app, Supplier<T> work, Loop loop) {
+        long queuedNanos = clock.monotonicNanos();
+        Supplier<T> unlessLate = () -> {
+            if (clock.monotonicNanos() - queuedNanos > PATIENCE_NANOS) {
+                throw Refusal.overloaded();
+            }
+            return work.get();
+        };
+        return CompletableFuture.supplyAsync(unlessLate, lanes.computeIfAbsent(app, _ -> new Lane()))
+                .whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    /** Its tasks never throw, since a future catches that. */
+    private final class Lane implements Executor {
+        private final Queue<Runnable> waiting = new ArrayDeque<>();
+        private int running;
+
+        @Override
+        public synchronized void execute(Runnable task) {
+            waiting.add(task);
+            startNext();
+        }
+
+        private synchronized void ended() {
+            running--;
+            startNext();
+        }
+
+        private void startNext() {
+            if (running < threadsPerLane && !waiting.isEmpty()) {
+                running++;
+                Runnable task = waiting.remove();
+                background.execute(() -> {
+                    task.run();
+                    ended();
+                });
+            }
+        }
+    }
+}

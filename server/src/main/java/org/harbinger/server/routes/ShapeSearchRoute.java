@@ -1,0 +1,30 @@
+package org.harbinger.server.routes;
+
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.index.search.ShapeIntake;
+import org.harbinger.runtime.Loop;
+import org.harbinger.server.http.Reply;
+import org.harbinger.server.http.Request;
+import org.harbinger.server.http.Route;
+import org.harbinger.wire.SearchBody;
+import org.harbinger.wire.SearchUrl;
+
+/** A search whose area, a polygon or a route, is in its body. Once that has been read it goes on like any other. */
+public record ShapeSearchRoute(SearchRoute searches, ShapeIntake shapes) implements Route.OnLoop {
+    public Route route() {
+        return Route.onLoop("POST " + SearchUrl.PATH, Route.Access.APP, this)
+                .taking(SearchUrl.PARAMETERS.toArray(String[]::new))
+                .withBodyUpTo(SearchBody.MAX_BYTES);
+    }
+
+    @Override
+    public boolean turnsAway(String caller, Loop loop) {
+        return searches.turnsAway(caller, loop);
+    }
+
+    @Override
+    public CompletableFuture<Reply> handle(Request request) {
+        return shapes.read(request.body(), SearchBody::parse, request.caller(), request.loop())
+                .thenCompose(area -> searches.search(request, SearchUrl.parse(request.parameters(), area)));
+    }
+}
