@@ -16,7 +16,9 @@ test("posts a route again to the next server, and for the next page", async (con
       given.delete("wait_ms");
       requests.push(`${name} ${request.method} ${given} ${request.headers["content-type"]} ${await text(request)}`);
       const next = given.has("cursor") ? null : "/v1/search?cursor=c";
-      response.writeHead(name === "sound" ? 200 : 503).end(JSON.stringify(answer([dock(1, 9)], { page_rows: 1, next })));
+      response
+        .writeHead(name === "sound" ? 200 : 503)
+        .end(JSON.stringify(answer([dock(1, 9)], { page_rows: 1, next })));
     });
     context.after(() => server.close().closeAllConnections());
     await once(server.listen(0, "127.0.0.1"), "listening");

@@ -38,7 +38,8 @@ export class HarbingerClient {
       );
     const isComplete = (/** @type {Answer} */ body) => requireRows(query, body).complete;
     const { intersects, buffer_m } = query;
-    const posted = intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
+    const posted =
+      intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
     const ticket = this.#delivery.begin();
     try {
       const { body, headers, sentMs } = await this.#servers.get({ path, posted, waitMs, isComplete, signal });

@@ -36,6 +36,7 @@ export class Unanswered extends HarbingerError {
 /**
  * @typedef {object} Request
  * @property {(spentMs: number) => string} path
+ * @property {string} [posted] JSON to send in a POST
  * @property {number} waitMs how long a healthy server may take
  * @property {(body: any) => boolean} isComplete throws if the body is no answer at all
  * @property {AbortSignal} [signal]
@@ -195,12 +196,15 @@ export class Servers {
    * @param {number} spentMs
    * @returns {Promise<Arrival | Failure>} never a rejection
    */
-  async #ask(server, { path, isComplete, signal }, spentMs) {
+  async #ask(server, { path, posted, isComplete, signal }, spentMs) {
     const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
+      const method = posted ? "POST" : "GET";
+      const headers = new Headers(this.#headers);
+      if (posted) headers.set("Content-Type", "application/json");
       // An answer from a cache would be verified from the wrong moment.
-      const response = await fetch(url + path(spentMs), { headers: this.#headers, signal, cache: "no-store" });
+      const response = await fetch(url + path(spentMs), { method, headers, body: posted, signal, cache: "no-store" });
       this.#links[server].heardMs = performance.now();
       if (response.ok) {
         const body = await jsonOf(response);

@@ -27,9 +27,13 @@ final class AppLanes {
     private final Map<String, Lane> lanes = new ConcurrentHashMap<>();
 
     AppLanes(Host host) {
-        this.background = host.background();
-        this.clock = host.clock();
-        this.threadsPerLane = Math.max(1, host.queryLoops().size() / 2);
+        this(host.background(), host.clock(), Math.max(1, host.queryLoops().size() / 2));
+    }
+
+    AppLanes(Executor background, Clock clock, int threadsPerLane) {
+        this.background = background;
+        this.clock = clock;
+        this.threadsPerLane = threadsPerLane;
     }
 
     /** Completes on {@code loop}. */

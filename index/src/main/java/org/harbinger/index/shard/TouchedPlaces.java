@@ -73,7 +73,7 @@ public final class TouchedPlaces implements LongPredicate {
     @Override
     public boolean test(long key) {
         if (shape == null) {
-            shape = Shape.of(area);
+            shape = Shape.around(area);
         }
         double lat = Float.intBitsToFloat((int) (key >> Integer.SIZE));
         double lon = Float.intBitsToFloat((int) key);

@@ -34,8 +34,12 @@ class UnconfirmedReadsTest {
         default -> null;
     });
     private final Clock clock = standIn(Clock.class, (_, _, _) -> 0L);
-    private final LocalParts local =
-            new LocalParts(standIn(Replicas.class, (_, _, _) -> group), clock, new RecentRefusals(clock), () -> {
+    private final LocalParts local = new LocalParts(
+            new AppLanes(Runnable::run, clock, 1),
+            standIn(Replicas.class, (_, _, _) -> group),
+            clock,
+            new RecentRefusals(clock),
+            () -> {
                 throw new UnsupportedOperationException();
             });
 
