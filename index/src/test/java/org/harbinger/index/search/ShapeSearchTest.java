@@ -13,6 +13,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.PolygonArea;
 import org.harbinger.api.Positions;
+import org.harbinger.api.Purpose;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.RouteArea;
@@ -82,7 +83,7 @@ class ShapeSearchTest {
             assertThat(top).isEqualTo(inside.subList(0, 10));
             assertThat(listed).isEqualTo(inside);
         }
-        assertThat(cluster.transmissions.keySet()).isSubsetOf(inside);
+        assertThat(readForQueries(cluster)).isNotEmpty().isSubsetOf(inside);
 
         Area other = RouteArea.of(ring(0.04, 400), 701);
         Query misplaced =
@@ -103,6 +104,15 @@ class ShapeSearchTest {
                     query(area, n % 4 == 0 ? Mode.TOP : Mode.RELIABLE).withWaitMillis(0));
             cluster.runSeconds(3);
         }
-        assertThat(cluster.transmissions.keySet()).containsExactlyInAnyOrderElementsOf(inside);
+        assertThat(cluster.transmissions.keySet()).containsAll(inside);
+        assertThat(readForQueries(cluster)).isSubsetOf(inside).hasSizeGreaterThan(inside.size() / 2);
+    }
+
+    /** The planner also reads a few sensors at random, whatever is asked. */
+    private static List<String> readForQueries(TestCluster cluster) {
+        return List.copyOf(cluster.transmissions.keySet()).stream()
+                .filter(id -> cluster.await(cluster.node().audit().pastHour(id, null)).contacts().stream()
+                        .anyMatch(contact -> contact.purpose() != Purpose.AUDIT && contact.purpose() != Purpose.LEARN))
+                .toList();
     }
 }

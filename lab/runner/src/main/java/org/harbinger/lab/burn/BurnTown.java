@@ -93,11 +93,10 @@ final class BurnTown {
                 .toList());
     }
 
-    /** The same town, where half of the steady queries are about polygons and routes. */
+    /** The same town, where the steady queries are about polygons and routes. Herds stay circles. */
     static Scenario withShapes(Scenario town) {
-        return town.withTraffic(
-                Scenario.parse(SCENARIO.replace("events: []", SHAPE_QUERIES + "events: []"), "the shapes")
-                        .traffic());
+        return town.withTraffic(Scenario.parse(SCENARIO.replaceFirst("( +- .*\n)+", SHAPE_QUERIES), "the shapes")
+                .traffic());
     }
 
     /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */
