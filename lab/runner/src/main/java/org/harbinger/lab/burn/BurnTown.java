@@ -54,8 +54,8 @@ final class BurnTown {
 
     /** Those of 200 points are searched on the background threads. */
     private static final String SHAPE_QUERIES = """
-                - {share: 0.3, kind: bike-dock, shape: polygon, radius_m: [300, 600], min: [0, 5], confidence: 1}
-                - {share: 0.3, kind: parking-bay, shape: route, points: 200, radius_m: [700], min: [0, 1], confidence: 1}
+                - {share: 0.1, kind: bike-dock, shape: polygon, radius_m: [300, 600], min: [0, 5], confidence: 1}
+                - {share: 0.1, kind: parking-bay, shape: route, points: 200, radius_m: [700], min: [0, 1], confidence: 1}
                 - {share: 0.1, kind: bike-dock, shape: route, radius_m: [400, 900], min: [1], mode: top, limit: 5, confidence: 1}
                 - {share: 0.1, kind: parking-bay, shape: polygon, points: 200, radius_m: [600], min: [0], limit: 20, wait_ms: 0}
                 - {share: 0.1, kind: bike-dock, shape: route, radius_m: [900], min: [0], limit: 15, wait_ms: 0}
@@ -93,9 +93,10 @@ final class BurnTown {
                 .toList());
     }
 
-    /** The same town, where the steady queries are about polygons and routes. Herds stay circles. */
+    /** The same town, with polygons and routes in place of all but the first two lines, which {@link Readiness} relies on. */
     static Scenario withShapes(Scenario town) {
-        return town.withTraffic(Scenario.parse(SCENARIO.replaceFirst("( +- .*\n)+", SHAPE_QUERIES), "the shapes")
+        return town.withTraffic(Scenario.parse(
+                        SCENARIO.replaceFirst("((?: +- .*\n){2})( +- .*\n)+", "$1" + SHAPE_QUERIES), "the shapes")
                 .traffic());
     }
 
