@@ -34,9 +34,7 @@ public sealed interface Area permits Area.Circle, Area.Box, Area.Everywhere, Dra
     boolean hasDistances();
 
     /** Whether those distances are along a route, and not straight from the anchor. Rows then call them {@code along_m}. */
-    default boolean measuresAlong() {
-        return false;
-    }
+    boolean measuresAlong();
 
     /** The greatest distance that a sensor in it can have. Infinite if it has no distances. */
     double reachMeters();
@@ -66,6 +64,11 @@ public sealed interface Area permits Area.Circle, Area.Box, Area.Everywhere, Dra
         @Override
         public Point anchor() {
             return new Point(lat, lon);
+        }
+
+        @Override
+        public boolean measuresAlong() {
+            return false;
         }
 
         @Override
@@ -115,6 +118,11 @@ public sealed interface Area permits Area.Circle, Area.Box, Area.Everywhere, Dra
         }
 
         @Override
+        public boolean measuresAlong() {
+            return false;
+        }
+
+        @Override
         public boolean hasDistances() {
             return false;
         }
@@ -148,6 +156,11 @@ public sealed interface Area permits Area.Circle, Area.Box, Area.Everywhere, Dra
         @Override
         public @Nullable Point anchor() {
             return null;
+        }
+
+        @Override
+        public boolean measuresAlong() {
+            return false;
         }
 
         @Override

@@ -60,6 +60,11 @@ public record PolygonArea(List<Polygon> polygons, double bufferMeters) implement
     }
 
     @Override
+    public boolean measuresAlong() {
+        return false;
+    }
+
+    @Override
     public boolean hasDistances() {
         return false;
     }
