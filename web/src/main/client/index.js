@@ -75,13 +75,13 @@ export class HarbingerClient {
   }
 
   /**
-   * What one sensor probably reads now. It contacts no sensor.
+   * What one sensor probably reads now or later. It contacts no sensor.
    * @param {string} id
-   * @param {Pick<Query, "gte" | "gt" | "lte" | "lt">} [range] whose probability is wanted too
+   * @param {Pick<Query, "gte" | "gt" | "lte" | "lt" | "in_s" | "at">} [asked] a range whose probability is wanted too, and a later time
    * @returns {Promise<Estimate>}
    */
-  async estimate(id, range = {}) {
-    return this.#read(`${sensorPath(id)}/estimate?${parameters(Object.entries(range))}`, 0);
+  async estimate(id, asked = {}) {
+    return this.#read(`${sensorPath(id)}/estimate?${parameters(Object.entries(asked))}`, 0);
   }
 
   /**
@@ -121,7 +121,8 @@ function searchPath({ where = {}, ...rest }) {
 
 /** @param {unknown[][]} pairs of a name and a value, which is left out if it is undefined */
 function parameters(pairs) {
-  return new URLSearchParams(pairs.filter(([, value]) => value !== undefined).map((pair) => pair.map(String)));
+  const text = (/** @type {unknown} */ value) => String(value instanceof Date ? value.toJSON() : value);
+  return new URLSearchParams(pairs.filter(([, value]) => value !== undefined).map((pair) => pair.map(text)));
 }
 
 /**

@@ -14,6 +14,10 @@ export interface Query {
   gt?: number;
   lte?: number;
   lt?: number;
+  /** Asks about this many seconds later, up to 3,600. Nothing is then verified. */
+  in_s?: number;
+  /** Or about a time in the next hour. */
+  at?: Date | string;
   mode?: "reliable" | "top" | "count";
   wait_ms?: number;
   confidence?: number;
@@ -23,8 +27,8 @@ export interface Query {
   slack_m?: number;
   /** The members of each row. The rest are then absent, whatever their types say. `id` always comes. */
   fields?: (keyof Candidate)[];
-  /** With "count", an answer has no `rejected` list. */
-  rejected?: "count";
+  /** With "count", an answer has no `rejected` list. With "places", its entries have `lat` and `lon`. */
+  rejected?: "count" | "places";
   /** Only sensors with these attributes are in scope. */
   where?: Record<string, string>;
   limit?: number;
@@ -54,14 +58,24 @@ export interface Candidate {
   /** For a route: how far along it the point nearest to the sensor is. */
   along_m?: number;
   reading?: Reading;
+  /** This and the next two come only if `fields` names them, and are as in an `Estimate`. */
+  expected?: number | null;
+  low?: number | null;
+  high?: number | null;
   verified_for_ms?: number;
   /** Added by the client: when verification ends, on the clock of `nowMs`. */
   verified_until_ms?: number;
 }
 
+/** The members that it shares with a candidate come only if `fields` names them. */
+export interface Rejected extends Partial<Pick<Candidate, "lat" | "lon" | "expected" | "low" | "high">> {
+  id: string;
+  probability: number | null;
+}
+
 export interface Answer {
   candidates: Candidate[];
-  rejected: { id: string; probability: number | null }[];
+  rejected: Rejected[];
   counts: Record<"in_scope" | "verified_match" | "predicted_match" | "unchecked" | "rejected", number>;
   /** If `counts` has verified matches that are not listed: how long they last, from when the request was sent. */
   counted_for_ms?: number;
@@ -75,6 +89,8 @@ export interface Answer {
   /** On one page of several: how many rows it lists. */
   page_rows?: number;
   expected_matches: number;
+  /** The time that the probabilities are for, if the query had `in_s` or `at`. Every page has the first one's. */
+  forecast_for?: string;
   sent_at: string;
 }
 
@@ -94,6 +110,8 @@ export interface Estimate {
   probability: number | null;
   /** Why a search would not go by this forecast. */
   doubt: "out-of-service" | "no-evidence" | "silent" | "stuck" | "old-evidence" | null;
+  /** The later time that was asked about. */
+  forecast_for: string | null;
 }
 
 /** The registration in `GET /v1/sensors/{id}`. */

@@ -29,8 +29,10 @@ paths:
       - {name: slack_m, in: query, schema: {type: number, minimum: 0, default: 0}, description: "Only for top, in an area that is ranked by distance. Take a match up to this many metres farther than the nearest, if that spares a read."}
       - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
       - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
-      - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name and attributes."}
-      - {name: rejected, in: query, schema: {enum: [list, count], default: list}, description: "count leaves out the list of rejected sensors"}
+      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. Not with at."}
+      - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about a time in the next hour. One that is over 5 s past is refused."}
+      - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name, attributes, expected, low and high. Rejected sensors get those last three too, and lat and lon if they are named."}
+      - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves out the list of rejected sensors. places gives them their lat and lon; the binary forms need it even if fields names those."}
       - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
     get:
       tags: [Search]
@@ -201,7 +203,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
       tags: [Sensors]
-      summary: What a sensor probably reads now
+      summary: What a sensor probably reads now or at a later time
       description: It contacts no sensor. With a range, it gives that range's probability too.
       security: [{}, {key: []}, {operator: []}]
       parameters:
@@ -209,6 +211,8 @@ paths:
         - {name: gt, in: query, schema: {type: number}}
         - {name: lte, in: query, schema: {type: number}}
         - {name: lt, in: query, schema: {type: number}}
+        - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. Not with at."}
+        - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about a time in the next hour. One that is over 5 s past is refused."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -733,6 +737,7 @@ components:
         next: {type: [string, "null"], description: "The next page's path and query"}
         counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
+        forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}
     GeoAnswer:
       type: object
@@ -748,6 +753,7 @@ components:
         next: {type: [string, "null"], description: "The next page's path and query"}
         counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
+        forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}
     Feature:
       type: object
@@ -780,12 +786,20 @@ components:
         name: {type: string, description: "Only if `fields` names it"}
         attributes: {type: object, additionalProperties: {type: string}, description: "Only if `fields` names it"}
         reading: {$ref: "#/components/schemas/Reading"}
+        expected: {type: [number, "null"], description: "Only if `fields` names it: the value to expect, as in an Estimate. Null if the sensor is out of service or has no evidence."}
+        low: {type: [number, "null"], description: "Only if `fields` names it: the lower end of a 90% interval"}
+        high: {type: [number, "null"], description: "Only if `fields` names it: the upper end of that interval"}
     Rejected:
       type: object
       required: [id]
       properties:
         id: {type: string}
         probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast chance of a match; null if there is no evidence"}
+        lat: {type: number, description: "Only if `fields` names it, or with rejected=places"}
+        lon: {type: number, description: "Only if `fields` names it, or with rejected=places"}
+        expected: {type: [number, "null"], description: "Only if `fields` names it: the value to expect, as in an Estimate. Null if the sensor is out of service or has no evidence."}
+        low: {type: [number, "null"], description: "Only if `fields` names it: the lower end of a 90% interval"}
+        high: {type: [number, "null"], description: "Only if `fields` names it: the upper end of that interval"}
     Reading:
       type: object
       required: [value, seq, taken_at]
@@ -897,6 +911,7 @@ components:
         age_s: {type: [integer, "null"], description: "Of its newest reading, history included"}
         probability: {type: [number, "null"], description: "Of the range, if one was given"}
         doubt: {enum: [out-of-service, no-evidence, silent, stuck, old-evidence, null], description: "Why a search would not go by this forecast"}
+        forecast_for: {type: [string, "null"], format: date-time, description: "The later time that was asked about"}
     SensorPage:
       type: object
       description: A page before the last may be empty.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     they are all taken as verified
  * @param kindMaxAgeSeconds the kind's {@code max_age_s}; 0 if it is unknown, and then no forecast is trusted after a
  *     verification has run out
+ * @param forecastForMillis the Unix time that the chances are for, if the query named a {@link LaterTime}
  */
 public record Answer(
         Counts counts,
@@ -27,7 +28,8 @@ public record Answer(
         @Nullable String nextCursor,
         long sentAtMillis,
         OptionalLong countedUntilNanos,
-        int kindMaxAgeSeconds) {
+        int kindMaxAgeSeconds,
+        OptionalLong forecastForMillis) {
 
     public Answer(
             Counts counts,
@@ -37,7 +39,17 @@ public record Answer(
             List<Area.Box> missing,
             @Nullable String nextCursor,
             long sentAtMillis) {
-        this(counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, OptionalLong.empty(), 0);
+        this(
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                OptionalLong.empty(),
+                0,
+                OptionalLong.empty());
     }
 
     /**
@@ -65,7 +77,16 @@ public record Answer(
             until = OptionalLong.empty();
         }
         return new Answer(
-                updated, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, until, kindMaxAgeSeconds);
+                updated,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                until,
+                kindMaxAgeSeconds,
+                forecastForMillis);
     }
 
     /** This answer, whose verified matches that are counted and not listed may run out at {@code nanos}. */
@@ -83,7 +104,8 @@ public record Answer(
                 nextCursor,
                 sentAtMillis,
                 OptionalLong.of(nanos),
-                kindMaxAgeSeconds);
+                kindMaxAgeSeconds,
+                forecastForMillis);
     }
 
     /** This answer, with no word on whether the sensors of some areas are in it. */
@@ -97,12 +119,36 @@ public record Answer(
                 nextCursor,
                 sentAtMillis,
                 countedUntilNanos,
-                kindMaxAgeSeconds);
+                kindMaxAgeSeconds,
+                forecastForMillis);
     }
 
     public Answer withKindMaxAgeSeconds(int seconds) {
         return new Answer(
-                counts, expectedMatches, rows, complete, missing, nextCursor, sentAtMillis, countedUntilNanos, seconds);
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                countedUntilNanos,
+                seconds,
+                forecastForMillis);
+    }
+
+    public Answer withForecastFor(OptionalLong unixMillis) {
+        return new Answer(
+                counts,
+                expectedMatches,
+                rows,
+                complete,
+                missing,
+                nextCursor,
+                sentAtMillis,
+                countedUntilNanos,
+                kindMaxAgeSeconds,
+                unixMillis);
     }
 
     public Answer sentAt(long unixMillis) {
@@ -115,6 +161,7 @@ public record Answer(
                 nextCursor,
                 unixMillis,
                 countedUntilNanos,
-                kindMaxAgeSeconds);
+                kindMaxAgeSeconds,
+                forecastForMillis);
     }
 }

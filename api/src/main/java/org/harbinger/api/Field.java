@@ -17,7 +17,11 @@ public enum Field {
     READING,
     /** Only when asked for, as are attributes. */
     NAME,
-    ATTRIBUTES;
+    ATTRIBUTES,
+    /** This and the next two are a row's {@link ValueEstimate}. They come only when asked for, and then with rejected rows too. */
+    EXPECTED,
+    LOW,
+    HIGH;
 
     /** Its name in JSON, and in the {@code fields} parameter. */
     public String member() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxAgeSeconds how old a sensor's last reading may be, for it to be predicted or rejected; null for the kind's
  * @param where only sensors with each of these attributes are in scope
  * @param slackMeters in {@link Mode#TOP}, the app will take a match this much farther than the nearest, if that spares a read
+ * @param later the time that the chances are for; null for now. Nothing is verified for a later time.
  */
 public record Query(
         String kind,
@@ -29,7 +30,8 @@ public record Query(
         @Nullable Integer maxAgeSeconds,
         Projection projection,
         Attributes where,
-        double slackMeters) {
+        double slackMeters,
+        @Nullable LaterTime later) {
     public static final int DEFAULT_WAIT_MILLIS = 1000;
     public static final int MAX_WAIT_MILLIS = 4000;
     public static final double DEFAULT_CONFIDENCE = 0.9;
@@ -49,6 +51,10 @@ public record Query(
                 slackMeters == 0 || (mode == Mode.TOP && area.hasDistances()),
                 "slack_m",
                 "works only with mode=top, in an area that is ranked by distance");
+        Refusal.require(
+                later == null || confidence < 1,
+                "confidence",
+                "must be under 1 with in_s or at: no reading can verify a later time");
         if (maxAgeSeconds != null) {
             Kind.requireMaxAge(maxAgeSeconds);
         }
@@ -77,7 +83,8 @@ public record Query(
                 null,
                 Projection.USUAL,
                 Attributes.NONE,
-                0);
+                0,
+                null);
     }
 
     public static Query of(String kind, Area area, Range range, Mode mode) {
@@ -133,6 +140,10 @@ public record Query(
         return with(draft -> draft.slackMeters = slackMeters);
     }
 
+    public Query withLater(@Nullable LaterTime later) {
+        return with(draft -> draft.later = later);
+    }
+
     private Query with(Consumer<Draft> change) {
         Draft draft = new Draft();
         change.accept(draft);
@@ -157,6 +168,9 @@ public record Query(
         Attributes where = where();
         double slackMeters = slackMeters();
 
+        @Nullable
+        LaterTime later = later();
+
         Query toQuery() {
             return new Query(
                     kind,
@@ -171,7 +185,8 @@ public record Query(
                     maxAgeSeconds,
                     projection,
                     where,
-                    slackMeters);
+                    slackMeters,
+                    later);
         }
     }
 
@@ -194,13 +209,13 @@ public record Query(
         return probability < leastNotRejected() ? Label.REJECTED : Label.UNCHECKED;
     }
 
-    /** The least probability of a predicted match. It is a float, so that one printed as 0.9 passes a confidence of 0.9. */
+    /** The least probability of a predicted match. */
     public float leastPredicted() {
-        return confidence < 1 ? (float) confidence : Float.POSITIVE_INFINITY;
+        return confidence < 1 ? Probabilities.leastShownAs(confidence) : Float.POSITIVE_INFINITY;
     }
 
     /** The least probability that is not rejected. It is never above {@link #leastPredicted}. */
     public float leastNotRejected() {
-        return (float) rejectBelow;
+        return Probabilities.leastShownAs(rejectBelow);
     }
 }

@@ -1,15 +1,17 @@
 package org.harbinger.api;
 
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one sensor probably reads now, by its forecast. The numbers are null if nothing has been read or imported.
+ * What one sensor probably reads now or at a later time, by its forecast. The numbers are null if nothing has been read or imported.
  *
  * @param expected for two states, the chance of 1
  * @param low the value lies from this to {@code high} with a chance of at least {@code coverage}
  * @param ageSeconds of its newest reading, history included
  * @param probability that it matches the range asked about, if one was
  * @param doubt why a search would not go by this forecast; null if it would
+ * @param forecastFor the later time that was asked about, or null
  */
 public record SensorEstimate(
         String id,
@@ -21,7 +23,8 @@ public record SensorEstimate(
         double coverage,
         @Nullable Long ageSeconds,
         @Nullable Double probability,
-        @Nullable Doubt doubt) {
+        @Nullable Doubt doubt,
+        @Nullable Instant forecastFor) {
 
     /** Where several hold, the first is given. */
     public enum Doubt {

@@ -1,6 +1,7 @@
 package org.harbinger.cli;
 
 import java.io.PrintStream;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -10,6 +11,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
+import org.harbinger.api.Probabilities;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.WireNames;
@@ -39,7 +41,9 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                                 WireNames.of(Label.PREDICTED_MATCH).length(),
                                 () -> labelNow(rows, row, pages.getFirst().kindMaxAgeSeconds()))
                         : label(rows, row),
-                Float.isNaN(rows.probability(row)) ? "" : String.format(Locale.ROOT, "%.4f", rows.probability(row)),
+                Float.isNaN(rows.probability(row))
+                        ? ""
+                        : String.format(Locale.ROOT, "%.4f", Probabilities.tenThousandths(rows.probability(row)) / 1e4),
                 rows.hasReading(row) ? rows.value(row) : "",
                 rows.ageSeconds(row) == Rows.NO_AGE ? "" : rows.ageSeconds(row)));
         if (!candidates.isEmpty()) {
@@ -51,14 +55,19 @@ record AnswerPrinter(Query query, LongSupplier nanoTime, PrintStream out) {
                 : rows.counts();
         out.printf(
                 Locale.ROOT,
-                "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%n",
+                "%d %s: %d verified, %d predicted, %d unchecked, %d rejected; about %.1f match%s%n",
                 first.counts().inScope(),
                 query.mode() == Mode.TOP ? "listed" : "in scope",
                 counts.verifiedMatch(),
                 counts.predictedMatch(),
                 counts.unchecked(),
                 counts.rejected(),
-                first.expectedMatches());
+                first.expectedMatches(),
+                first.forecastForMillis().isPresent()
+                        ? " at "
+                                + Instant.ofEpochSecond(
+                                        first.forecastForMillis().getAsLong() / 1000)
+                        : "");
     }
 
     private String labelNow(Rows rows, int row, int kindMaxAgeSeconds) {

@@ -42,6 +42,8 @@ final class SearchCommand implements Callable<Integer> {
             List.of("gt", "VALUE", "Above."),
             List.of("lte", "VALUE", "At most."),
             List.of("lt", "VALUE", "Below."),
+            List.of("in_s", "SECONDS", "Ask about this much later, up to 3600. Nothing is then verified."),
+            List.of("at", "TIME", "Or about a time in the next hour, such as 2027-01-04T08:15:00Z."),
             List.of("mode", "MODE", "reliable (every sensor; the default), top (the nearest matches) or count."),
             List.of("limit", "N", "How many matches top finds."),
             List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),

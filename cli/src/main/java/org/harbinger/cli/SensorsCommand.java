@@ -31,7 +31,7 @@ final class SensorsCommand {
     }
 
     @Command(
-            description = "Shows what a sensor probably reads now, and contacts none.",
+            description = "Shows what a sensor probably reads now or later, and contacts none.",
             footer = "  harbinger sensors estimate d17 --gte 5")
     void estimate(
             @Parameters(paramLabel = "ID") String id,
@@ -39,11 +39,18 @@ final class SensorsCommand {
                     @Nullable
                     Double min,
             @Option(names = "--lte", paramLabel = "VALUE", description = "Or of at most this, or of both.") @Nullable
-                    Double max) {
-        StringJoiner range = new StringJoiner("&", "?", "").setEmptyValue("");
-        Optional.ofNullable(min).ifPresent(value -> range.add("gte=" + value));
-        Optional.ofNullable(max).ifPresent(value -> range.add("lte=" + value));
-        Table.ofFields(cluster.call("GET", pathOf(id) + "/estimate" + range, null))
+                    Double max,
+            @Option(names = "--in-s", paramLabel = "SECONDS", description = "Asks about this much later, up to 3600.")
+                    @Nullable
+                    String inSeconds,
+            @Option(names = "--at", paramLabel = "TIME", description = "Or about a time in the next hour.") @Nullable
+                    String at) {
+        StringJoiner given = new StringJoiner("&", "?", "").setEmptyValue("");
+        Optional.ofNullable(min).ifPresent(value -> given.add("gte=" + value));
+        Optional.ofNullable(max).ifPresent(value -> given.add("lte=" + value));
+        Optional.ofNullable(inSeconds).ifPresent(value -> given.add("in_s=" + Url.encode(value)));
+        Optional.ofNullable(at).ifPresent(value -> given.add("at=" + Url.encode(value)));
+        Table.ofFields(cluster.call("GET", pathOf(id) + "/estimate" + given, null))
                 .print();
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
@@ -90,8 +91,13 @@ public final class HarbingerClient implements AutoCloseable {
 
     /** What one sensor probably reads now, and how likely it is to be in {@code range}. It contacts no sensor. */
     public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
-        String target = "/v1/sensors/" + Url.encode(id) + "/estimate"
-                + (range == null ? "" : "?" + SearchUrl.bounds(range).substring(1));
+        return estimate(id, range, null);
+    }
+
+    /** The same for a later time, or for now if that is null. */
+    public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range, @Nullable LaterTime later) {
+        String parameters = (range == null ? "" : SearchUrl.bounds(range)) + SearchUrl.time(later);
+        String target = "/v1/sensors/" + Url.encode(id) + "/estimate" + parameters.replaceFirst("&", "?");
         ApiRequest<SensorEstimate> request = new ApiRequest<>(
                 ApiRequest.Kind.READ,
                 waitMillis -> new Line.Message("GET", target, searchHeaders, new byte[0]),

@@ -27,12 +27,4 @@ interface AnswerSyntax {
 
     /** Told of each piece but the last, before it is sent. */
     default void sent(Bytes piece) {}
-
-    /**
-     * Rounds down to four places, so that a probability as sent lies on the same side of a threshold as its label says.
-     * The small addition undoes the float's own error: 0.9f is a little under 0.9.
-     */
-    static int tenThousandths(float probability) {
-        return (int) (probability * 1e4 + 3e-4);
-    }
 }

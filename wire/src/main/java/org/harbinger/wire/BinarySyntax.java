@@ -20,6 +20,9 @@ final class BinarySyntax extends FramedSyntax {
     /** The version whose candidates have their name and attributes. It is sent only when those are asked for. */
     private static final int WITH_TEXTS = 2;
 
+    /** The version whose head has the projection's bits. It is sent only when rows have estimates, or rejected rows have places. */
+    private static final int WITH_EXTRAS = 3;
+
     private static final int REASON_MASK = 0b1_1111;
     private static final int MIN_ROW_BYTES = 7;
     private static final int MAX_ROW_BYTES = 64 + Names.MAX_ID_BYTES;
@@ -35,20 +38,26 @@ final class BinarySyntax extends FramedSyntax {
         this.shown = shown;
     }
 
-    private static int magic(boolean texts) {
-        return 'H' | 'B' << 8 | 'A' << 16 | (texts ? WITH_TEXTS : PLAIN) << 24;
+    private static int magic(int version) {
+        return 'H' | 'B' << 8 | 'A' << 16 | version << 24;
     }
 
     @Override
     public void open(Bytes out, int rowCount) {
-        out.reserve(2 * Integer.BYTES);
-        out.putInt(magic(shown.hasTexts()));
+        out.reserve(3 * Integer.BYTES);
+        if (hasExtras(shown)) {
+            out.putInt(magic(WITH_EXTRAS));
+            out.putInt(shown.fieldBits());
+        } else {
+            out.putInt(magic(shown.hasTexts() ? WITH_TEXTS : PLAIN));
+        }
         out.putInt(rowCount);
     }
 
     @Override
     void rejected(Bytes out, Rows rows, int row) {
         out.resize(startRow(out, rows, row, Label.REJECTED.ordinal()));
+        putExtras(out, shown, rows, row);
     }
 
     @Override
@@ -79,6 +88,7 @@ final class BinarySyntax extends FramedSyntax {
             putText(out, shown.has(Field.NAME) ? rows.nameUtf8(row) : new byte[0]);
             putText(out, (shown.has(Field.ATTRIBUTES) ? rows.attributes(row) : Attributes.NONE).packed());
         }
+        putExtras(out, shown, rows, row);
     }
 
     /** Writes what every row has, and returns the position after it. */
@@ -109,8 +119,10 @@ final class BinarySyntax extends FramedSyntax {
     }
 
     static Answer decode(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
-        boolean texts = length > VERSION_AT && bytes[VERSION_AT] == WITH_TEXTS;
-        return decode(bytes, length, magic(texts), sentNanos, in -> {
+        int version = length > VERSION_AT ? Math.max(PLAIN, Math.min(bytes[VERSION_AT], WITH_EXTRAS)) : PLAIN;
+        return decode(bytes, length, magic(version), sentNanos, in -> {
+            Projection shown = version == WITH_EXTRAS ? new Projection(in.getInt(), true) : Projection.USUAL;
+            boolean texts = version == WITH_TEXTS || shown.hasTexts();
             int rowCount = readCount(in, MIN_ROW_BYTES);
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {
@@ -118,6 +130,7 @@ final class BinarySyntax extends FramedSyntax {
                 if (texts && rows.label(i) != Label.REJECTED) {
                     rows.setTexts(i, getText(in), Attributes.ofPacked(getText(in)));
                 }
+                getExtras(in, shown, rows, i);
             }
             Answer answer = readSummary(in, rows);
             for (int row = 0; row < rowCount && in.hasRemaining(); row++) {

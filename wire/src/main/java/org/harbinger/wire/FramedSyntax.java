@@ -14,11 +14,14 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
+import org.harbinger.api.Projection;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.ValueEstimate;
 
 /** What the two binary forms share: a row's flags, the summary that follows the rows, and the checksum. */
 abstract class FramedSyntax implements AnswerSyntax {
@@ -28,6 +31,14 @@ abstract class FramedSyntax implements AnswerSyntax {
     static final Label[] LABELS = Label.values();
     static final Reason[] REASONS = Reason.values();
     static final int MAX_TEXTS_BYTES = 4 + Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES + 2 * Attributes.MAX_KEYS;
+
+    static final ValueEstimate NO_ESTIMATE = new ValueEstimate(Double.NaN, Double.NaN, Double.NaN);
+    private static final int EXTRA_BITS =
+            Projection.REJECTED_PLACES | Field.EXPECTED.bit() | Field.LOW.bit() | Field.HIGH.bit();
+
+    // The summary's flags.
+    private static final int COMPLETE = 1;
+    private static final int HAS_FORECAST_FOR = 2;
 
     private final CRC32C sentChecksum = new CRC32C();
 
@@ -76,7 +87,9 @@ abstract class FramedSyntax implements AnswerSyntax {
         out.putInt(answer.counts().rejected());
         out.putDouble(answer.expectedMatches());
         out.putLong(answer.sentAtMillis());
-        out.putByte(answer.complete() ? 1 : 0);
+        out.putByte(
+                (answer.complete() ? COMPLETE : 0) | (answer.forecastForMillis().isPresent() ? HAS_FORECAST_FOR : 0));
+        answer.forecastForMillis().ifPresent(out::putLong);
         out.putInt(answer.missing().size());
         for (Area.Box box : answer.missing()) {
             out.putDouble(box.west());
@@ -96,6 +109,49 @@ abstract class FramedSyntax implements AnswerSyntax {
         int tailBytes = out.size();
         out.putInt(tailBytes);
         out.putInt((int) sentChecksum.getValue() ^ checksum(out.array(), 0, tailBytes));
+    }
+
+    /** Writes what ends a row in both forms, if it was asked for: a rejected row's place, and any row's estimate. */
+    static void putExtras(Bytes out, Projection shown, Rows rows, int row) {
+        if (!hasExtras(shown)) {
+            return;
+        }
+        out.reserve(5 * Double.BYTES);
+        if (shown.placesRejected() && rows.label(row) == Label.REJECTED) {
+            putIf(shown.has(Field.LAT), out, rows.lat(row));
+            putIf(shown.has(Field.LON), out, rows.lon(row));
+        }
+        ValueEstimate estimate = Objects.requireNonNullElse(rows.estimate(row), NO_ESTIMATE);
+        putIf(shown.has(Field.EXPECTED), out, estimate.expected());
+        putIf(shown.has(Field.LOW), out, estimate.low());
+        putIf(shown.has(Field.HIGH), out, estimate.high());
+    }
+
+    static boolean hasExtras(Projection shown) {
+        return (shown.fieldBits() & EXTRA_BITS) != 0;
+    }
+
+    private static void putIf(boolean shown, Bytes out, double number) {
+        if (shown) {
+            out.putDouble(number);
+        }
+    }
+
+    static void getExtras(ByteBuffer in, Projection shown, Rows rows, int row) {
+        if (shown.placesRejected() && rows.label(row) == Label.REJECTED) {
+            rows.setPlace(row, getIf(shown.has(Field.LAT), in), getIf(shown.has(Field.LON), in), Double.NaN);
+        }
+        if (shown.hasEstimates()) {
+            ValueEstimate estimate = new ValueEstimate(
+                    getIf(shown.has(Field.EXPECTED), in),
+                    getIf(shown.has(Field.LOW), in),
+                    getIf(shown.has(Field.HIGH), in));
+            rows.setEstimate(row, estimate.equals(NO_ESTIMATE) ? null : estimate);
+        }
+    }
+
+    private static double getIf(boolean shown, ByteBuffer in) {
+        return shown ? in.getDouble() : Double.NaN;
     }
 
     static void putText(Bytes out, byte[] text) {
@@ -141,7 +197,9 @@ abstract class FramedSyntax implements AnswerSyntax {
         Counts counts = new Counts(in.getInt(), in.getInt(), in.getInt(), in.getInt());
         double expectedMatches = in.getDouble();
         long sentAtMillis = in.getLong();
-        boolean complete = in.get() != 0;
+        int flags = in.get();
+        OptionalLong forecastFor =
+                (flags & HAS_FORECAST_FOR) == 0 ? OptionalLong.empty() : OptionalLong.of(in.getLong());
         List<Area.Box> missing = new ArrayList<>();
         for (int left = readCount(in, 4 * Double.BYTES); left > 0; left--) {
             missing.add(new Area.Box(in.getDouble(), in.getDouble(), in.getDouble(), in.getDouble()));
@@ -149,7 +207,8 @@ abstract class FramedSyntax implements AnswerSyntax {
         byte[] cursor = new byte[readCount(in, 1)];
         in.get(cursor);
         String next = cursor.length == 0 ? null : new String(cursor, StandardCharsets.UTF_8);
-        return new Answer(counts, expectedMatches, rows, complete, missing, next, sentAtMillis);
+        return new Answer(counts, expectedMatches, rows, (flags & COMPLETE) != 0, missing, next, sentAtMillis)
+                .withForecastFor(forecastFor);
     }
 
     /** Reads a count that the remaining bytes can hold, so that a bad one allocates nothing. */

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
@@ -18,6 +19,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
+import org.harbinger.api.ValueEstimate;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -63,6 +65,7 @@ final class JsonAnswerReader {
         List<Area.Box> missing = new ArrayList<>();
         String cursor = null;
         long sentAtMillis = 0;
+        OptionalLong forecastFor = OptionalLong.empty();
         boolean hasCandidates = false;
         boolean hasNext = false;
         int pageRows = -1;
@@ -94,6 +97,7 @@ final class JsonAnswerReader {
                 }
                 case "page_rows" -> pageRows = in.getIntValue();
                 case "counted_for_ms" -> countedForMillis = in.getIntValue();
+                case "forecast_for" -> forecastFor = OptionalLong.of(time());
                 case "sent_at" -> sentAtMillis = time();
                 default -> in.skipChildren();
             }
@@ -102,7 +106,8 @@ final class JsonAnswerReader {
         Counts stated = required(counts, "counts");
         require(hasCandidates || stated.inScope() == 0, "'candidates' is missing");
         require(pageRows < 0 || (pageRows == rows.size() && hasNext), "a page has lost rows, or its link to the next");
-        Answer answer = new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis);
+        Answer answer = new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis)
+                .withForecastFor(forecastFor);
         return countedForMillis < 0
                 ? answer
                 : answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, countedForMillis));
@@ -117,6 +122,9 @@ final class JsonAnswerReader {
         double lat = Double.NaN;
         double lon = Double.NaN;
         double distanceMeters = Double.NaN;
+        double expected = Double.NaN;
+        double low = Double.NaN;
+        double high = Double.NaN;
         int verifiedForMillis = 0;
         int ageSeconds = Rows.NO_AGE;
         String sensorName = "";
@@ -136,6 +144,9 @@ final class JsonAnswerReader {
                 case "lat" -> lat = in.getDoubleValue();
                 case "lon" -> lon = in.getDoubleValue();
                 case "distance_m", "along_m" -> distanceMeters = in.getDoubleValue();
+                case "expected" -> expected = isNull() ? Double.NaN : in.getDoubleValue();
+                case "low" -> low = isNull() ? Double.NaN : in.getDoubleValue();
+                case "high" -> high = isNull() ? Double.NaN : in.getDoubleValue();
                 case "verified_for_ms" -> verifiedForMillis = in.getIntValue();
                 case "age_s" -> ageSeconds = in.getIntValue();
                 case "name" -> sensorName = in.getString();
@@ -148,6 +159,9 @@ final class JsonAnswerReader {
         rows.setReason(row, reason);
         if (!sensorName.isEmpty() || !attributes.isEmpty()) {
             rows.setTexts(row, sensorName.getBytes(StandardCharsets.UTF_8), attributes);
+        }
+        if (!Double.isNaN(expected) || !Double.isNaN(low) || !Double.isNaN(high)) {
+            rows.setEstimate(row, new ValueEstimate(expected, low, high));
         }
         rows.setAgeSeconds(row, ageSeconds);
         rows.setPlace(row, lat, lon, distanceMeters);

@@ -4,15 +4,18 @@ import static org.harbinger.wire.JsonText.ascii;
 import static org.harbinger.wire.JsonText.character;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
+import org.harbinger.api.Probabilities;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
 import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
+import org.harbinger.api.ValueEstimate;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * writes what depends on the query between them.
  */
 final class JsonRows {
-    private static final int MAX_ROW_BYTES = 768 + 2 * TileText.MOST_ID_BYTES;
+    private static final int MAX_ROW_BYTES = 896 + 2 * TileText.MOST_ID_BYTES;
     private static final int MAX_TEXTS_BYTES =
             512 + (Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES) * JsonText.MAX_ESCAPE_BYTES;
 
@@ -39,6 +42,9 @@ final class JsonRows {
     private static final Literal AGE = Literal.of(",\"age_s\":");
     private static final Literal DISTANCE = Literal.of(",\"distance_m\":");
     private static final Literal ALONG = Literal.of(",\"along_m\":");
+    private static final Literal EXPECTED = Literal.of(",\"expected\":");
+    private static final Literal LOW = Literal.of(",\"low\":");
+    private static final Literal HIGH = Literal.of(",\"high\":");
     private static final Literal NAME = Literal.of(",\"name\":");
     private static final Literal ATTRIBUTES = Literal.of(",\"attributes\":{");
 
@@ -54,6 +60,7 @@ final class JsonRows {
     private static final int READING_BIT = Field.READING.bit();
     private static final int NAME_BIT = Field.NAME.bit();
     private static final int ATTRIBUTES_BIT = Field.ATTRIBUTES.bit();
+    private static final int ESTIMATE_BITS = Field.EXPECTED.bit() | Field.LOW.bit() | Field.HIGH.bit();
 
     private final boolean geo;
     private final int fieldBits;
@@ -65,7 +72,7 @@ final class JsonRows {
         Projection shown = query.projection();
         this.distance = query.area().measuresAlong() ? ALONG : DISTANCE;
         this.geo = geo;
-        this.fieldBits = shown.fieldBits() & ~(geo ? LAT_BIT | LON_BIT : 0);
+        this.fieldBits = shown.fieldBits();
         this.mostRowBytes = MAX_ROW_BYTES + (shown.hasTexts() ? MAX_TEXTS_BYTES : 0);
     }
 
@@ -90,10 +97,22 @@ final class JsonRows {
             int row = order[next];
             RowTile tile = rows.tile(row);
             at = id(json, ID.write(json, at), tile, rows.indexInTile(row), speller.of(tile));
-            at = END.write(json, probability(json, at, rows.probability(row)));
+            at = probability(json, at, rows.probability(row));
+            at = END.write(
+                    json,
+                    shows(ESTIMATE_BITS | Projection.REJECTED_PLACES) ? placeAndEstimate(json, at, rows, row) : at);
         }
         out.resize(at);
         return next;
+    }
+
+    /** The members that a rejected row has only when they are named. */
+    private int placeAndEstimate(byte[] json, int start, Rows rows, int row) {
+        RowTile tile = rows.tile(row);
+        int at = shows(Projection.REJECTED_PLACES)
+                ? place(json, start, tile, rows.indexInTile(row), speller.of(tile))
+                : start;
+        return estimate(json, at, rows, row);
     }
 
     /** See {@link AnswerSyntax#candidates}. */
@@ -121,12 +140,13 @@ final class JsonRows {
         if (shows(AGE_S_BIT) && rows.ageSeconds(row) != Rows.NO_AGE) {
             at = JsonText.integer(json, AGE.write(json, at), rows.ageSeconds(row));
         }
-        at = place(json, at, tile, index, text);
+        at = geo ? at : place(json, at, tile, index, text);
         double distanceMeters = rows.distanceMeters(row);
         if (shows(DISTANCE_M_BIT) && !Double.isNaN(distanceMeters)) {
             at = JsonText.twoPlaces(json, distance.write(json, at), (long) (distanceMeters * 100));
         }
         at = shows(READING_BIT) ? reading(json, at, tile, index, text) : at;
+        at = shows(ESTIMATE_BITS) ? estimate(json, at, rows, row) : at;
         at = shows(NAME_BIT | ATTRIBUTES_BIT) ? nameAndAttributes(json, at, rows, row) : at;
         return END.write(json, geo ? character(json, at, '}') : at);
     }
@@ -180,7 +200,22 @@ final class JsonRows {
         int at = PROBABILITY.write(json, start);
         return Float.isNaN(probability)
                 ? NULL.write(json, at)
-                : JsonText.chance(json, at, AnswerSyntax.tenThousandths(probability));
+                : JsonText.chance(json, at, Probabilities.tenThousandths(probability));
+    }
+
+    private int estimate(byte[] json, int start, Rows rows, int row) {
+        ValueEstimate estimate = Objects.requireNonNullElse(rows.estimate(row), FramedSyntax.NO_ESTIMATE);
+        int at = number(json, start, Field.EXPECTED, EXPECTED, estimate.expected());
+        at = number(json, at, Field.LOW, LOW, estimate.low());
+        return number(json, at, Field.HIGH, HIGH, estimate.high());
+    }
+
+    private int number(byte[] json, int start, Field field, Literal name, double number) {
+        if (!shows(field.bit())) {
+            return start;
+        }
+        int at = name.write(json, start);
+        return Double.isFinite(number) ? JsonText.exact(json, at, number) : NULL.write(json, at);
     }
 
     private int nameAndAttributes(byte[] json, int start, Rows rows, int row) {

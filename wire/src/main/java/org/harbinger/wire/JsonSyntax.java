@@ -19,6 +19,7 @@ final class JsonSyntax implements AnswerSyntax {
     private static final byte[] OPEN_COLLECTION = ascii("{\"type\":\"FeatureCollection\",");
     private static final byte[] CANDIDATES = ascii("\"candidates\":[");
     private static final byte[] FEATURES = ascii("\"features\":[");
+    private static final Literal FORECAST_FOR = Literal.of(",\"forecast_for\":");
     private static final Literal SENT_AT = Literal.of(",\"sent_at\":");
 
     private final JsonRows writer;
@@ -92,10 +93,16 @@ final class JsonSyntax implements AnswerSyntax {
                 + ",\"missing\":[" + missing
                 + "],\"next\":" + next(answer)
                 + ",\"expected_matches\":");
-        out.reserve(summary.length + 128);
+        out.reserve(summary.length + 192);
         byte[] text = out.array();
         int at = JsonText.raw(text, out.size(), summary);
         at = JsonText.fourPlaces(text, at, Math.round(answer.expectedMatches() * 1e3) * 10);
+        if (answer.forecastForMillis().isPresent()) {
+            at = JsonText.time(
+                    text,
+                    FORECAST_FOR.write(text, at),
+                    answer.forecastForMillis().getAsLong());
+        }
         at = JsonText.time(text, SENT_AT.write(text, at), answer.sentAtMillis());
         out.resize(character(text, character(text, at, '}'), '\n'));
     }

@@ -6,6 +6,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
+import org.harbinger.api.Probabilities;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Reason;
 import org.harbinger.api.RowTile;
@@ -63,6 +64,7 @@ final class PackedSyntax extends FramedSyntax {
     @Override
     void rejected(Bytes out, Rows rows, int row) {
         startRow(out, rows, row, Label.REJECTED.ordinal());
+        putExtras(out, shown, rows, row);
     }
 
     @Override
@@ -114,6 +116,7 @@ final class PackedSyntax extends FramedSyntax {
         if (shown.has(Field.ATTRIBUTES)) {
             putText(out, rows.attributes(row).packed());
         }
+        putExtras(out, shown, rows, row);
     }
 
     private void startRow(Bytes out, Rows rows, int row, int flags) {
@@ -124,7 +127,7 @@ final class PackedSyntax extends FramedSyntax {
         out.resize(idEnd);
         if (shown.has(Field.PROBABILITY)) {
             float probability = rows.probability(row);
-            out.putShort(Float.isNaN(probability) ? NO_PROBABILITY : AnswerSyntax.tenThousandths(probability));
+            out.putShort(Float.isNaN(probability) ? NO_PROBABILITY : Probabilities.tenThousandths(probability));
         }
     }
 
@@ -148,6 +151,7 @@ final class PackedSyntax extends FramedSyntax {
             Rows rows = new Rows(rowCount);
             for (int i = 0; i < rowCount; i++) {
                 syntax.readRow(bytes, in, rows, sentNanos);
+                getExtras(in, syntax.shown, rows, i);
             }
             return readSummary(in, rows);
         });

@@ -1,5 +1,7 @@
 package org.harbinger.wire;
 
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +86,19 @@ public final class Parameters {
         double number = number(name, fallback);
         Refusal.require(number == Math.rint(number), name, "must be a whole number");
         return (int) number;
+    }
+
+    /** A time in the form of RFC 3339. */
+    public long unixMillis(String name) {
+        // An offset's plus sign arrives as a space unless it was encoded. The RFC also allows a space in place of the
+        // T.
+        String text = text(name).replaceFirst("^(.{10}) ", "$1T").replace(' ', '+');
+        try {
+            return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+        } catch (DateTimeException | ArithmeticException e) {
+            throw Refusal.invalid(
+                    name, "must be a time with its zone, such as 2027-01-04T08:15:00Z, not '" + text(name) + "'");
+        }
     }
 
     /** False if it is absent. */

@@ -1,5 +1,7 @@
 package org.harbinger.wire;
 
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -8,12 +10,14 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Field;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WireNames;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Query} as the address of a search, in both directions. */
 public final class SearchUrl {
@@ -25,7 +29,7 @@ public final class SearchUrl {
 
     public static final List<String> PARAMETERS = List.of(
             ("kind lat lon radius bbox gte gt lte lt mode wait_ms confidence reject_below max_age_s limit slack_m cursor"
-                            + " format fields rejected where where.KEY")
+                            + " format in_s at fields rejected where where.KEY")
                     .split(" "));
 
     private static final Map<String, Field> FIELDS =
@@ -47,6 +51,7 @@ public final class SearchUrl {
                         drawn -> ""));
         Range range = query.range();
         url.append(bounds(range));
+        url.append(time(query.later()));
         Query defaults = Query.of(query.kind(), query.area(), range, query.mode());
         if (query.mode() != Mode.RELIABLE) {
             url.append("&mode=").append(WireNames.of(query.mode()));
@@ -66,11 +71,13 @@ public final class SearchUrl {
         if (query.limit() != defaults.limit()) {
             url.append("&limit=").append(query.limit());
         }
-        if (query.projection().fieldBits() != Projection.USUAL.fieldBits()) {
+        if ((query.projection().fieldBits() & ~Projection.REJECTED_PLACES) != Projection.USUAL.fieldBits()) {
             url.append("&fields=").append(members(query.projection().fields(), ","));
         }
         if (!query.projection().listsRejected()) {
             url.append("&rejected=count");
+        } else if (query.projection().placesRejected()) {
+            url.append("&rejected=places");
         }
         query.where().forEach((key, value) -> url.append("&where." + Url.encode(key) + "=" + Url.encode(value)));
         if (query.cursor() != null) {
@@ -84,6 +91,28 @@ public final class SearchUrl {
         boolean hasLower = Double.isFinite(range.min()) || !Double.isFinite(range.max());
         return (hasLower ? "&gte=" + Math.max(range.min(), -Double.MAX_VALUE) : "")
                 + (Double.isFinite(range.max()) ? "&lte=" + range.max() : "");
+    }
+
+    /** The parameter that {@link #later} reads, after an ampersand; nothing for now. */
+    public static String time(@Nullable LaterTime later) {
+        if (later == null) {
+            return "";
+        }
+        return later.isRelative()
+                ? "&in_s="
+                        + BigDecimal.valueOf(later.millis(), 3)
+                                .stripTrailingZeros()
+                                .toPlainString()
+                : "&at=" + Url.encode(Instant.ofEpochMilli(later.millis()).toString());
+    }
+
+    /** The time that {@code in_s} or {@code at} names, or null if neither is given. */
+    public static @Nullable LaterTime later(Parameters given) {
+        if (given.has("in_s")) {
+            Refusal.require(!given.has("at"), "at", "cannot be used together with in_s");
+            return new LaterTime(true, Math.round(given.number("in_s") * 1000));
+        }
+        return given.has("at") ? new LaterTime(false, given.unixMillis("at")) : null;
     }
 
     /** Reads a search, or refuses the first parameter that is unknown, missing or wrong */
@@ -105,7 +134,8 @@ public final class SearchUrl {
                 given.has("max_age_s") ? given.integer("max_age_s", 0) : null,
                 projection(given),
                 where(given),
-                given.number("slack_m", 0));
+                given.number("slack_m", 0),
+                later(given));
     }
 
     /** Reads a search whose area came in its body. */
@@ -133,13 +163,18 @@ public final class SearchUrl {
     private static Projection projection(Parameters given) {
         Projection projection = Projection.USUAL;
         if (given.has("fields")) {
-            projection = projection.only(Arrays.stream(given.text("fields").split(",", -1))
-                    .map(SearchUrl::field)
-                    .toArray(Field[]::new));
+            int fieldBits = Arrays.stream(given.text("fields").split(",", -1))
+                    .mapToInt(member -> field(member).bit())
+                    .reduce(0, (a, b) -> a | b);
+            projection = new Projection(fieldBits, true);
         }
         String rejected = given.has("rejected") ? given.text("rejected") : "list";
-        Refusal.require(rejected.equals("list") || rejected.equals("count"), "rejected", "must be list or count");
-        return rejected.equals("list") ? projection : projection.withoutRejected();
+        return switch (rejected) {
+            case "list" -> projection;
+            case "places" -> projection.withRejectedPlaces();
+            case "count" -> projection.withoutRejected();
+            default -> throw Refusal.invalid("rejected", "must be list, places or count");
+        };
     }
 
     private static Field field(String member) {

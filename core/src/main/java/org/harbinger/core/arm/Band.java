@@ -3,6 +3,7 @@ package org.harbinger.core.arm;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.ShardSearch;
 
 /** The values from one edge up to, but not at, the next. */
@@ -31,7 +32,7 @@ record Band(double low, double high) {
     /** By a forecast; 0 if that knows nothing. */
     float chanceOfLeaving(ShardSearch.Odds odds, int slot, long atMillis) {
         float[] stays = new float[1];
-        odds.probabilities(new int[] {slot}, 0, 1, range(), atMillis, stays);
+        odds.probabilities(new int[] {slot}, 0, 1, range(), ForecastTime.now(atMillis), stays);
         return Float.isNaN(stays[0]) ? 0 : 1 - stays[0];
     }
 

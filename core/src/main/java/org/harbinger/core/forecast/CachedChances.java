@@ -1,10 +1,13 @@
 package org.harbinger.core.forecast;
 
 import java.util.Arrays;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.search.ForecastTime;
+import org.jspecify.annotations.Nullable;
 
 /** The chances that a shard states in its answers, from one {@link SketchCache} for now and one for later. Any thread may ask. */
 final class CachedChances {
@@ -34,7 +37,22 @@ final class CachedChances {
             return;
         }
         asked.note(edges);
-        (time.isNow() ? present : ahead).probabilities(slots, from, to, edges, time, out);
+        cacheFor(time).probabilities(slots, from, to, edges, time, out);
+    }
+
+    /** As {@link Forecaster#values}. */
+    @Nullable
+    ValueEstimate values(int slot, ForecastTime time) {
+        if (kind.family() != Family.TWO_STATE) {
+            return cacheFor(time).values(slot, time);
+        }
+        float[] chance = new float[1];
+        probabilities(new int[] {slot}, 0, 1, Range.atLeast(1), time, chance);
+        return Float.isNaN(chance[0]) ? null : Quantiles.ofTwoStates(chance[0]);
+    }
+
+    private SketchCache cacheFor(ForecastTime time) {
+        return time.leadSeconds() == 0 ? present : ahead;
     }
 
     /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */

@@ -29,7 +29,7 @@ final class Sketch {
     /** The axis's unit is two to this power. */
     int unitExponent;
 
-    private final Kind kind;
+    final Kind kind;
     /** Scratch: how much it would help to split the gap after each point, or how much it would hurt to drop the point. */
     private final float[] merits = new float[TRACED_POINTS];
 

@@ -1,7 +1,9 @@
 package org.harbinger.core.forecast;
 
+import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.forecast.ModelRows.Desk;
 import org.harbinger.core.search.ForecastTime;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link Sketch} of each sensor's {@link Chances}, so that any range is a look-up. A shard has one cache for the present and
@@ -21,6 +23,7 @@ final class SketchCache {
     private final Horizon horizon;
     private final RecentEdges askedSinceTidying = new RecentEdges();
     private volatile SketchTable table;
+    private volatile boolean tracedSinceTidying;
     private long tidiedMillis;
 
     SketchCache(ModelRows rows, Latest latest, Chances chances, Horizon horizon) {
@@ -53,6 +56,41 @@ final class SketchCache {
                     }
                 }
             }
+        }
+    }
+
+    /** As {@link Forecaster#values}, from a traced sketch. Not for two states. */
+    @Nullable
+    ValueEstimate values(int slot, ForecastTime time) {
+        long nowMillis = time.nowMillis();
+        Desk desk = rows.deskOf(slot);
+        synchronized (desk) {
+            if (!desk.loadLast(slot)) {
+                return null;
+            }
+            SketchTable current = withRoomFor(slot, null);
+            desk.sketch.clear(desk.track.value, 1);
+            Timing timing = new Timing(nowMillis, 0, 0);
+            if (current.has(slot)) {
+                current.read(slot, desk.sketch);
+                timing = current.timing(slot, nowMillis);
+            }
+            if (!desk.sketch.traced || !timing.covers(nowMillis)) {
+                Outlook outlook = chances.load(desk, slot, nowMillis);
+                timing = horizon.timing(desk, slot, outlook, nowMillis);
+                desk.sketch.clear(desk.track.value, desk.curve.unit);
+                trace(desk, slot, outlook, timing);
+                current.write(slot, desk.sketch, horizon.shortened(timing, desk.sketch, nowMillis));
+                tracedSinceTidying = true;
+            }
+            float steps = (time.atMillis() - timing.startMillis()) / (1000f * timing.stepSeconds());
+            int before = SketchTable.timeBefore(steps, horizon.times() > 2);
+            int[][] levels = desk.sketch.levels;
+            for (int point = 0; point < desk.sketch.size; point++) {
+                int pair = levels[before][point] | levels[before + 1][point] << LogOdds.BITS;
+                levels[0][point] = LogOdds.level(SketchTable.chance(pair, before, steps));
+            }
+            return Quantiles.of(desk.sketch);
         }
     }
 
@@ -153,18 +191,23 @@ final class SketchCache {
         return desk.sketch.covers(edge);
     }
 
-    private SketchTable withRoomFor(int slot, Edges edges) {
+    /** The table, once it has room for a slot and some edges. Null stands for any edge. */
+    private SketchTable withRoomFor(int slot, @Nullable Edges edges) {
         SketchTable current = table;
-        return slot < current.slots && current.holds(edges) ? current : grown(slot, edges);
+        return slot < current.slots && holds(current, edges) ? current : grown(slot, edges);
+    }
+
+    private static boolean holds(SketchTable table, @Nullable Edges edges) {
+        return edges == null ? table instanceof AnyEdgeTable : table.holds(edges);
     }
 
     /** Growing empties the cache, since other threads may be writing its rows. */
-    private synchronized SketchTable grown(int slot, Edges edges) {
+    private synchronized SketchTable grown(int slot, @Nullable Edges edges) {
         SketchTable current = table;
-        if (slot >= current.slots || !current.holds(edges)) {
+        if (slot >= current.slots || !holds(current, edges)) {
             int slots =
                     slot < current.slots ? current.slots : Math.max(rows.slots(), current.slots + current.slots / 8);
-            current = current.emptyFor(slots, edges);
+            current = edges == null ? new AnyEdgeTable(slots, horizon.times()) : current.emptyFor(slots, edges);
             table = current;
         }
         return current;
@@ -174,10 +217,11 @@ final class SketchCache {
     void tidy(long nowMillis) {
         if (nowMillis - tidiedMillis >= TIDY_MILLIS) {
             int needed = askedSinceTidying.all().length;
-            if (needed <= FewEdgesTable.MOST_EDGES && needed < table.edgeCapacity()) {
+            if (!tracedSinceTidying && needed <= FewEdgesTable.MOST_EDGES && needed < table.edgeCapacity()) {
                 clear();
             }
             askedSinceTidying.clear();
+            tracedSinceTidying = false;
             tidiedMillis = nowMillis;
         }
     }

@@ -26,13 +26,15 @@ final class Sampler {
     private final SensorTable table;
     private final Valuation valuation;
     private final Places places;
+    private final Lookahead lookahead;
     private final BlockingQueue<Sample> queue = new ArrayBlockingQueue<>(MOST_QUEUED);
     private final AtomicLong seen = new AtomicLong();
     private volatile float visitsPerQuery = VISITS_PER_SECOND;
     private volatile long secondStartMillis;
     private volatile long seenAtSecondStart;
 
-    Sampler(SensorTable table, Valuation valuation, Places places) {
+    Sampler(SensorTable table, Valuation valuation, Places places, Lookahead lookahead) {
+        this.lookahead = lookahead;
         this.places = places;
         this.valuation = valuation;
         this.table = table;
@@ -64,12 +66,16 @@ final class Sampler {
         // The second term thins a burst that the last second gave no warning of.
         float chance = Math.min(1, Math.min(visits, 2 * VISITS_PER_SECOND / inSecond) / cost);
         if (scope.size() > 0 && (luck >>> 40) < (long) (chance * (1 << 24))) {
-            queue.offer(Samples.of(query, scope, table, slot -> valuation.isOld(slot, query.range(), nowMillis))
+            Sample.Builder sample = Samples.of(
+                            query, scope, table, slot -> valuation.isOld(slot, query.range(), nowMillis))
                     .addAllSensorIds(NamedSensors.ids(query, scope, table, luck))
                     .setApp(app)
                     .setWeight(share / chance)
-                    .setPart(part.ordinal())
-                    .build());
+                    .setPart(part.ordinal());
+            if (query.later() != null) {
+                sample.setLaterWorth(lookahead.worthOfReads(query, scope, nowMillis));
+            }
+            queue.offer(sample.build());
         }
     }
 

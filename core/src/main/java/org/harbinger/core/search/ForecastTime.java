@@ -1,5 +1,8 @@
 package org.harbinger.core.search;
 
+import org.harbinger.api.LaterTime;
+import org.harbinger.api.Query;
+
 /**
  * The two times of a search, in Unix milliseconds.
  *
@@ -15,6 +18,18 @@ public record ForecastTime(long nowMillis, long atMillis) {
 
     public static ForecastTime now(long nowMillis) {
         return new ForecastTime(nowMillis, nowMillis);
+    }
+
+    /** A time that an app named. It never counts as the present, even if it has just passed, so nothing is verified for it. */
+    public static ForecastTime later(long nowMillis, long atMillis) {
+        return new ForecastTime(
+                nowMillis, Math.clamp(atMillis, nowMillis + 1, nowMillis + LaterTime.LONGEST_LEAD_MILLIS));
+    }
+
+    public static ForecastTime of(Query query, long nowMillis) {
+        return query.later() == null
+                ? now(nowMillis)
+                : later(nowMillis, query.later().resolve(nowMillis));
     }
 
     /** How far ahead it asks, to the nearest second. */

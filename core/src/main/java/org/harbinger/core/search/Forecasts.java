@@ -12,6 +12,6 @@ record Forecasts(SensorTable table, ShardSearch.Odds odds) {
         if (from == to) {
             return;
         }
-        odds.probabilities(scope.slots, from, to, range, scope.time.atMillis(), scope.probabilities);
+        odds.probabilities(scope.slots, from, to, range, scope.time, scope.probabilities);
     }
 }

@@ -107,6 +107,7 @@ final class TopScope {
         return probability > 0.5f
                 && ShardSearch.isLikely(query, probability)
                 && (vouch == null
+                        || query.later() != null
                         || !vouch.covers(table.sentTickMillis(slot))
                         || query.range().contains(table.value(slot)));
     }

@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.ShardSearch;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +31,21 @@ class ArmedOddsTest implements ShardSearch.Odds {
         assertThat(chance(Range.atLeast(2), HOUR_MILLIS)).isBetween(0.99f, 0.9999f);
         assertThat(chance(Range.atMost(4), HOUR_MILLIS)).isBetween(0.0001f, 0.01f);
         assertThat(chance(Range.atLeast(6), HOUR_MILLIS)).isEqualTo(0.6f);
+    }
+
+    @Test
+    void silenceIsEvidenceOnlyUpToNow() {
+        arms.set(0, ARM);
+        float[] soon = new float[1];
+        float[] inAnHour = new float[1];
+
+        odds.probabilities(
+                new int[] {0}, 0, 1, Range.atLeast(5), new ForecastTime(HOUR_MILLIS, HOUR_MILLIS + 1_000), soon);
+        odds.probabilities(
+                new int[] {0}, 0, 1, Range.atLeast(5), new ForecastTime(HOUR_MILLIS, 2 * HOUR_MILLIS), inAnHour);
+
+        assertThat(soon[0]).isGreaterThan(0.98f);
+        assertThat(inAnHour[0]).isBetween(0.6f, 0.8f);
     }
 
     @Test
@@ -123,7 +139,7 @@ class ArmedOddsTest implements ShardSearch.Odds {
     void chancesOfNestedRangesAgree() {
         ShardSearch.Odds spread = new ArmedOddsTest() {
             @Override
-            public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+            public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
                 double chance = IntStream.rangeClosed(0, 30)
                         .filter(range::contains)
                         .mapToDouble(bikes -> Math.pow(0.25, Math.abs(bikes - 7)) * 0.6)
@@ -168,12 +184,12 @@ class ArmedOddsTest implements ShardSearch.Odds {
 
     private static float chance(ArmedOdds odds, Range range, long atMillis) {
         float[] chance = new float[1];
-        odds.probabilities(new int[] {0}, 0, 1, range, atMillis, chance);
+        odds.probabilities(new int[] {0}, 0, 1, range, ForecastTime.now(atMillis), chance);
         return chance[0];
     }
 
     @Override
-    public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+    public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
         Arrays.fill(out, from, to, 0.6f);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,7 +50,7 @@ class CachedRangesTest {
 
     private float atLeast(int slot, int edge) {
         float[] chance = new float[1];
-        town.forecaster.probabilities(new int[] {slot}, 0, 1, Range.atLeast(edge), town.now, chance);
+        town.forecaster.probabilities(new int[] {slot}, 0, 1, Range.atLeast(edge), ForecastTime.now(town.now), chance);
         return chance[0];
     }
 }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -58,14 +59,14 @@ class LearningTest {
     @FieldSource(FAMILIES)
     void anEstimatesIntervalHoldsTheValueAsOftenAsItSays(Kind kind) {
         Town town = new Town(kind, 300);
-        assertThat(town.forecaster.estimate(0, town.now)).isNull();
+        assertThat(town.forecaster.estimate(0, ForecastTime.now(town.now))).isNull();
         town.loadHistory(2);
         town.now += HOUR;
         int held = 0;
         double error = 0;
         double width = 0;
         for (int slot = 0; slot < town.size; slot++) {
-            Estimate estimate = Objects.requireNonNull(town.forecaster.estimate(slot, town.now));
+            Estimate estimate = Objects.requireNonNull(town.forecaster.estimate(slot, ForecastTime.now(town.now)));
             assertThat(estimate.evidenceMillis()).isEqualTo(town.now - HOUR);
             held += estimate.low() <= town.truth(slot) && town.truth(slot) <= estimate.high() ? 1 : 0;
             error += Math.abs(estimate.expected() - town.truth(slot));
@@ -101,7 +102,7 @@ class LearningTest {
         town.loadHistory(1);
         town.run(HOUR, 4);
         for (int slot = 0; slot < town.size; slot++) {
-            Estimate estimate = town.forecaster.estimate(slot, town.now);
+            Estimate estimate = town.forecaster.estimate(slot, ForecastTime.now(town.now));
             // An hour's walk has a standard deviation of 0.23.
             assertThat(estimate.high() - estimate.low()).isLessThan(1.5);
         }

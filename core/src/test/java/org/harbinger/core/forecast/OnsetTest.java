@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -61,7 +62,7 @@ class OnsetTest {
             long readMillis = town.forecaster.lastReadMillis(slot);
             boolean wasWarm = town.forecaster.probability(slot, WARM, readMillis) > 0.5f;
             float[] warm = new float[1];
-            town.forecaster.probabilities(new int[] {slot}, 0, 1, WARM, town.now, warm);
+            town.forecaster.probabilities(new int[] {slot}, 0, 1, WARM, ForecastTime.now(town.now), warm);
             float risk = wasWarm ? 1 - warm[0] : warm[0];
             double value = town.truth(slot);
             if (second > 2 * 3_600 && town.now - readMillis < 90_000 && risk > 0.1f) {

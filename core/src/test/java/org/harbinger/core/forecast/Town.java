@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 
 /** Made-up sensors on a strip 12 km wide, from west to east by slot, with a forecaster that reads them at random. */
@@ -147,7 +148,7 @@ final class Town {
 
     float[] probabilities(Range range) {
         float[] out = new float[size];
-        forecaster.probabilities(IntStream.range(0, size).toArray(), 0, size, range, now, out);
+        forecaster.probabilities(IntStream.range(0, size).toArray(), 0, size, range, ForecastTime.now(now), out);
         return out;
     }
 

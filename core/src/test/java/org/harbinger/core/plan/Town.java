@@ -17,6 +17,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.search.Wants;
@@ -102,7 +103,7 @@ final class Town implements Reads {
 
     /** Asks the follower, and returns why each read that it wanted was refused. */
     List<Reason> ask(Query query) {
-        search.scope(query, nowMillis, scope);
+        search.scope(query, ForecastTime.of(query, nowMillis), null, scope);
         Wants wants = new Wants();
         follower.choose(query, scope, nowMillis, query.waitMillis(), wants);
         List<Reason> refusals = new ArrayList<>();
@@ -113,7 +114,7 @@ final class Town implements Reads {
             }
         }
         answerReads();
-        search.scope(query, nowMillis, scope);
+        search.scope(query, ForecastTime.of(query, nowMillis), null, scope);
         follower.noteQuery(query, app, scope, 1, nowMillis);
         return refusals;
     }

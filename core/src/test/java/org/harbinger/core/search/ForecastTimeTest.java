@@ -52,8 +52,8 @@ class ForecastTimeTest implements ShardSearch.Odds {
     }
 
     @Override
-    public void probabilities(int[] slots, int from, int to, Range range, long atMillis, float[] out) {
-        long minutes = (atMillis - READ_MILLIS) / 60_000;
+    public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
+        long minutes = (time.atMillis() - READ_MILLIS) / 60_000;
         out[from] = (float) (1 - minutes / 1000.0);
     }
 

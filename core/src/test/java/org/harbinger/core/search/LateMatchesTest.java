@@ -54,7 +54,7 @@ class LateMatchesTest {
         table.publish();
         ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
             @Override
-            public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+            public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
                 Arrays.fill(out, from, to, probability);
             }
 

@@ -90,7 +90,7 @@ class ServiceOddsTest implements ShardSearch.Odds {
     }
 
     @Override
-    public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+    public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
         Arrays.fill(out, from, to, range.contains(25) ? 0.99f : 0.01f);
     }
 

@@ -37,7 +37,7 @@ class ShardSearchTest {
     private final Set<Integer> stuck = new HashSet<>();
     private final ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
         @Override
-        public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+        public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             for (int i = from; i < to; i++) {
                 out[i] = odds.get(slots[i]);
             }

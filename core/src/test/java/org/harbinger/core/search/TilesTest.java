@@ -84,7 +84,7 @@ class TilesTest {
         List<Runnable> whileStalled = new ArrayList<>();
         ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
             @Override
-            public void probabilities(int[] slots, int from, int to, Range range, long atMillis, float[] out) {}
+            public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {}
 
             @Override
             public long lastReadMillis(int slot) {

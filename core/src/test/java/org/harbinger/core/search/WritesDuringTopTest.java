@@ -25,7 +25,7 @@ class WritesDuringTopTest {
     /** Each sensor is very likely to stay as it was last read, and the nearer ones more so. */
     private final ShardSearch search = new ShardSearch(table, new ShardSearch.Odds() {
         @Override
-        public void probabilities(int[] slots, int from, int to, Range range, long nowMillis, float[] out) {
+        public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             for (int i = from; i < to; i++) {
                 out[i] = range.contains(table.value(slots[i])) ? 0.999f - (float) table.lat(slots[i]) : 0.01f;
             }

@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Range;
@@ -27,6 +28,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Resolver.Found;
+import org.harbinger.index.directory.wire.AskEstimate;
 import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
@@ -150,22 +152,23 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
+    public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range, @Nullable LaterTime later) {
         return map.serve(patience -> {
             Names.requireId("id", id);
             return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
-                    .thenCompose(found -> estimate(found.getFirst(), range)));
+                    .thenCompose(found -> estimate(found.getFirst(), range, later)));
         });
     }
 
-    private CompletableFuture<SensorEstimate> estimate(Found found, @Nullable Range range) {
+    private CompletableFuture<SensorEstimate> estimate(Found found, @Nullable Range range, @Nullable LaterTime later) {
         String id = found.row().getId();
         if (found.sensor() == null) {
             throw Resolver.noSuchSensor(id);
         }
         Topology topology = map.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
-        ShardRead.Builder read = ShardRead.newBuilder().setEstimate(Estimates.ask(id, range, sureMillis()));
+        AskEstimate ask = Estimates.ask(id, range, later, sureMillis());
+        ShardRead.Builder read = ShardRead.newBuilder().setEstimate(ask);
         return shards.read(
                         topology.shardAt(kind.name(), found.row().getHome().getCell())
                                 .group(),
@@ -174,7 +177,7 @@ public final class Directory implements Registry {
                     if (!reply.hasEstimate()) {
                         throw Patience.notYet("the sensor is moving, or its shard is being split");
                     }
-                    return Estimates.read(id, kind, range != null, reply.getEstimate());
+                    return Estimates.read(ask, kind, range != null, reply.getEstimate());
                 });
     }
 

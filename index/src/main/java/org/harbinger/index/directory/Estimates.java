@@ -2,12 +2,16 @@ package org.harbinger.index.directory;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.time.Instant;
 import org.harbinger.api.Kind;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorEstimate.Doubt;
+import org.harbinger.api.ValueEstimate;
 import org.harbinger.core.forecast.Estimate;
 import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.directory.wire.AskEstimate;
 import org.harbinger.index.directory.wire.EstimateReply;
@@ -21,21 +25,24 @@ final class Estimates {
 
     private Estimates() {}
 
-    static AskEstimate ask(String id, @Nullable Range range, long nowMillis) {
+    static AskEstimate ask(String id, @Nullable Range range, @Nullable LaterTime later, long nowMillis) {
         Range asked = range == null ? ANY : range;
-        return AskEstimate.newBuilder()
+        AskEstimate.Builder ask = AskEstimate.newBuilder()
                 .setId(id)
                 .setAtMs(nowMillis)
                 .setMin(asked.min())
-                .setMax(asked.max())
-                .build();
+                .setMax(asked.max());
+        return (later == null ? ask : ask.setForecastForMs(later.resolve(nowMillis))).build();
     }
 
     static EstimateReply make(Contents shard, int slot, AskEstimate ask) {
         Range range = new Range(ask.getMin(), ask.getMax());
         EvidenceAge evidence = shard.search().evidence();
         long ageMillis = evidence.ageMillis(slot, ask.getAtMs());
-        Estimate estimate = shard.forecaster().estimate(slot, ask.getAtMs());
+        ForecastTime time = ask.hasForecastForMs()
+                ? ForecastTime.later(ask.getAtMs(), ask.getForecastForMs())
+                : ForecastTime.now(ask.getAtMs());
+        Estimate estimate = shard.forecaster().estimate(slot, time);
         SensorTable table = shard.table();
         boolean old = ageMillis > evidence.maxAgeMillis();
         EstimateReply.Builder reply = EstimateReply.newBuilder();
@@ -46,7 +53,7 @@ final class Estimates {
                     .setExpected(estimate.expected())
                     .setLow(estimate.low())
                     .setHigh(estimate.high())
-                    .setProbability(shard.search().probability(slot, range, ask.getAtMs()));
+                    .setProbability(shard.search().probability(slot, range, time));
         }
         if (table.has(slot, SensorTable.MARKED_OUT) || (table.has(slot, SensorTable.ANSWERED_OUT) && !old)) {
             reply.setDoubt(Doubt.OUT_OF_SERVICE.ordinal());
@@ -62,19 +69,20 @@ final class Estimates {
         return reply.build();
     }
 
-    static SensorEstimate read(String id, Kind kind, boolean withProbability, EstimateReply reply) {
+    static SensorEstimate read(AskEstimate ask, Kind kind, boolean withProbability, EstimateReply reply) {
         boolean known = reply.hasAgeMs();
         return new SensorEstimate(
-                id,
+                ask.getId(),
                 kind.name(),
                 kind.unit(),
                 known ? shown(reply.getExpected()) : null,
                 known ? shown(reply.getLow()) : null,
                 known ? shown(reply.getHigh()) : null,
-                Estimate.COVERAGE,
+                ValueEstimate.COVERAGE,
                 known ? reply.getAgeMs() / 1000 : null,
                 known && withProbability ? shown(reply.getProbability()) : null,
-                reply.hasDoubt() ? Doubt.values()[reply.getDoubt()] : null);
+                reply.hasDoubt() ? Doubt.values()[reply.getDoubt()] : null,
+                ask.hasForecastForMs() ? Instant.ofEpochMilli(ask.getForecastForMs()) : null);
     }
 
     private static @Nullable Double shown(double value) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Range;
@@ -133,7 +134,12 @@ public interface Registry {
     CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels);
 
     /** What a sensor probably reads now, and how likely it is to be in {@code range}; or {@code NOT_FOUND}. */
-    CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range);
+    default CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range) {
+        return estimate(id, range, null);
+    }
+
+    /** The same for a later time, or for now if that is null. */
+    CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range, @Nullable LaterTime later);
 
     /** An id's charges, which outlast its removal. */
     CompletableFuture<Charges> charges(String id);

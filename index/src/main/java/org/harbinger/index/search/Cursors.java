@@ -45,6 +45,10 @@ final class Cursors {
                 cursor.getQuery() == fingerprint(query),
                 "cursor",
                 "belongs to a query with another kind, area, range or where");
+        Refusal.require(
+                cursor.hasForecastForMs() == (query.later() != null),
+                "cursor",
+                "belongs to a query about another time");
         return cursor;
     }
 

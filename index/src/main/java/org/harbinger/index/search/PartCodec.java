@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Objects;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
-import org.harbinger.api.Field;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
@@ -14,6 +14,7 @@ import org.harbinger.index.search.wire.AskPart;
 import org.harbinger.index.search.wire.PartReply;
 import org.harbinger.index.search.wire.QuerySpec;
 import org.harbinger.index.search.wire.Totals;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a {@link PartRequest} and its {@link ShardPart} between servers. */
 final class PartCodec {
@@ -32,14 +33,14 @@ final class PartCodec {
                 .setApp(request.app())
                 .setAsker(request.asker())
                 .setMapVersion(request.mapVersion())
-                .setTexts(request.query().projection().hasTexts())
+                .setFieldBits(request.query().projection().fieldBits())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
 
     static PartRequest decode(AskPart ask) {
         return new PartRequest(
-                decode(ask.getQuery(), ask.getTexts()),
+                decode(ask.getQuery(), new Projection(ask.getFieldBits(), true)),
                 ask.getGroup(),
                 ask.getFromCell(),
                 ask.getToCell(),
@@ -55,9 +56,12 @@ final class PartCodec {
     }
 
     static QuerySpec encode(Query query) {
-
-        return QuerySpec.newBuilder()
-                .setKind(query.kind())
+        QuerySpec.Builder spec = QuerySpec.newBuilder();
+        LaterTime later = query.later();
+        if (later != null) {
+            spec = later.isRelative() ? spec.setLeadMs((int) later.millis()) : spec.setAtMs(later.millis());
+        }
+        return spec.setKind(query.kind())
                 .setArea(AreaCodec.encode(query.area()))
                 .setMin(query.range().min())
                 .setMax(query.range().max())
@@ -72,7 +76,7 @@ final class PartCodec {
                 .build();
     }
 
-    static Query decode(QuerySpec spec, boolean texts) {
+    static Query decode(QuerySpec spec, Projection projection) {
 
         return new Query(
                 spec.getKind(),
@@ -85,9 +89,17 @@ final class PartCodec {
                 spec.getLimit(),
                 null,
                 spec.getMaxAgeS() == 0 ? null : spec.getMaxAgeS(),
-                texts ? Projection.USUAL.withFields(Field.values()) : Projection.USUAL,
+                projection,
                 Attributes.ofPacked(spec.getWhere().toByteArray()),
-                spec.getSlackM());
+                spec.getSlackM(),
+                later(spec));
+    }
+
+    private static @Nullable LaterTime later(QuerySpec spec) {
+        if (spec.hasLeadMs()) {
+            return new LaterTime(true, spec.getLeadMs());
+        }
+        return spec.hasAtMs() ? new LaterTime(false, spec.getAtMs()) : null;
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */

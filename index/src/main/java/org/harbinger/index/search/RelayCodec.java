@@ -27,20 +27,21 @@ final class RelayCodec {
     }
 
     static Query decode(AskQuery ask) {
-        return PartCodec.decode(ask.getQuery(), false)
-                .withProjection(new Projection(ask.getFieldBits(), ask.getListsRejected()))
+        return PartCodec.decode(ask.getQuery(), new Projection(ask.getFieldBits(), ask.getListsRejected()))
                 .withCursor(ask.hasCursor() ? ask.getCursor() : null);
     }
 
     static QueryReply encode(Answer answer, Query query, long arrivedNanos) {
-        RowCodec.Rejected rejected =
-                query.projection().listsRejected() ? RowCodec.Rejected.LISTED : RowCodec.Rejected.LEFT_OUT;
+        RowCodec.Rejected rejected = query.projection().placesRejected()
+                ? RowCodec.Rejected.PLACED
+                : query.projection().listsRejected() ? RowCodec.Rejected.LISTED : RowCodec.Rejected.LEFT_OUT;
         QueryReply.Builder reply = QueryReply.newBuilder()
                 .setTotals(PartCodec.totals(answer.counts(), answer.expectedMatches()))
                 .setRows(RowCodec.encode(answer.rows(), rejected, arrivedNanos))
                 .setComplete(answer.complete())
                 .setKindMaxAgeS(answer.kindMaxAgeSeconds());
         answer.countedUntilNanos().ifPresent(until -> reply.setCountedForNs(until - arrivedNanos));
+        answer.forecastForMillis().ifPresent(reply::setForecastForMs);
         for (Area.Box box : answer.missing()) {
             reply.addAllMissing(List.of(box.west(), box.south(), box.east(), box.north()));
         }
@@ -63,7 +64,8 @@ final class RelayCodec {
                 reply.hasNextCursor() ? reply.getNextCursor() : null,
                 nowMillis,
                 reply.hasCountedForNs() ? OptionalLong.of(askedNanos + reply.getCountedForNs()) : OptionalLong.empty(),
-                reply.getKindMaxAgeS());
+                reply.getKindMaxAgeS(),
+                reply.hasForecastForMs() ? OptionalLong.of(reply.getForecastForMs()) : OptionalLong.empty());
     }
 
     static QueryReply encode(Refusal refusal) {

@@ -9,6 +9,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.SpareRows;
+import org.harbinger.api.ValueEstimate;
 
 /**
  * Carries rows between servers, exactly. The two share no clock, so a verified row travels with its life counted from a
@@ -17,7 +18,7 @@ import org.harbinger.api.SpareRows;
 final class RowCodec {
     /** What is needed of a rejected row. */
     enum Rejected {
-        /** Its place too, since rows will be merged or put in order. */
+        /** Its place too, since rows will be merged or put in order, or the app asked for it. */
         PLACED,
         /** Its id and probability, as apps get it. */
         LISTED,
@@ -32,6 +33,7 @@ final class RowCodec {
     private static final int PLACE = 1 << 2;
     private static final int READING = 1 << 3;
     private static final int TEXTS = 1 << 4;
+    private static final int ESTIMATE = 1 << 5;
 
     private static final int MOST_FIXED_BYTES = 2 + 4 + 3 * 8 + 1 + 4 + 3 * 8 + 8 + 2 * 2;
 
@@ -40,7 +42,7 @@ final class RowCodec {
     static ByteString encode(Rows rows, Rejected rejected, long fromNanos) {
         int bytes = Integer.BYTES + rows.size() * MOST_FIXED_BYTES;
         for (int row = 0; row < rows.size(); row++) {
-            bytes += rows.idBytes(row) + textBytes(rows, row);
+            bytes += rows.idBytes(row) + textBytes(rows, row) + (rows.estimate(row) == null ? 0 : 3 * Double.BYTES);
         }
         ByteBuffer out =
                 ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN).position(Integer.BYTES);
@@ -64,10 +66,15 @@ final class RowCodec {
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer is allocated above, so it starts where its array does.
     private static void putStart(ByteBuffer out, Rows rows, int row, int parts) {
-        out.put((byte) (rows.label(row).ordinal() | parts)).put((byte) rows.idBytes(row));
+        ValueEstimate estimate = rows.estimate(row);
+        out.put((byte) (rows.label(row).ordinal() | parts | (estimate == null ? 0 : ESTIMATE)))
+                .put((byte) rows.idBytes(row));
         out.position(rows.copyId(row, out.array(), out.position())).putFloat(rows.probability(row));
         if ((parts & PLACE) != 0) {
             out.putDouble(rows.lat(row)).putDouble(rows.lon(row)).putDouble(rows.distanceMeters(row));
+        }
+        if (estimate != null) {
+            out.putDouble(estimate.expected()).putDouble(estimate.low()).putDouble(estimate.high());
         }
     }
 
@@ -103,6 +110,9 @@ final class RowCodec {
             rows.add(in.array(), idStart, idEnd, label, in.position(idEnd).getFloat());
             if ((parts & PLACE) != 0) {
                 rows.setPlace(row, in.getDouble(), in.getDouble(), in.getDouble());
+            }
+            if ((parts & ESTIMATE) != 0) {
+                rows.setEstimate(row, new ValueEstimate(in.getDouble(), in.getDouble(), in.getDouble()));
             }
             if (label != Label.REJECTED) {
                 getCandidate(in, parts, rows, row, fromNanos);

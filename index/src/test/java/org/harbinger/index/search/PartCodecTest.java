@@ -15,7 +15,8 @@ class PartCodecTest {
         Query query = Query.of("parking-bay", new Area.Circle(1, 1, 500), Range.atLeast(1), Mode.TOP)
                 .withSlackMeters(20);
 
-        assertThat(PartCodec.decode(PartCodec.encode(query), false)).isEqualTo(query);
+        assertThat(PartCodec.decode(PartCodec.encode(query), query.projection()))
+                .isEqualTo(query);
     }
 
     @Test

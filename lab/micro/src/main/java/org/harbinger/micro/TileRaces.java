@@ -1,5 +1,6 @@
 package org.harbinger.micro;
 
+import org.harbinger.core.search.ForecastTime;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -47,7 +48,7 @@ public final class TileRaces {
         }
 
         @Override
-        public void probabilities(int[] slots, int from, int to, Range range, long atMillis, float[] out) {}
+        public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {}
 
         @Override
         public long lastReadMillis(int slot) {

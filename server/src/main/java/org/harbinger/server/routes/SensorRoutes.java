@@ -77,7 +77,8 @@ public final class SensorRoutes {
                         "DELETE /v1/sensors/{id}",
                         OPERATOR,
                         request -> new Removal(request.write(() -> registry.delete(idIn(request))))),
-                Route.of("GET /v1/sensors/{id}/estimate", APP, this::estimate).taking("gte", "gt", "lte", "lt"),
+                Route.of("GET /v1/sensors/{id}/estimate", APP, this::estimate)
+                        .taking("gte", "gt", "lte", "lt", "in_s", "at"),
                 Route.of("GET /v1/sensors/{id}/contacts", OPERATOR, this::contacts),
                 Route.of("GET /v1/sensors/{id}/model", APP, this::model),
                 Route.of("PUT /v1/sensors/{id}/model", OPERATOR, this::putModel),
@@ -173,7 +174,7 @@ public final class SensorRoutes {
     private SensorEstimate estimate(Request request) {
         Parameters given = request.parameters();
         boolean ranged = Stream.of("gte", "gt", "lte", "lt").anyMatch(given::has);
-        return registry.estimate(idIn(request), ranged ? SearchUrl.range(given) : null)
+        return registry.estimate(idIn(request), ranged ? SearchUrl.range(given) : null, SearchUrl.later(given))
                 .join();
     }
 

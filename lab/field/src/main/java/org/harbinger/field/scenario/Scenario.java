@@ -219,6 +219,7 @@ public record Scenario(
      * @param mode "reliable", "top" or "count"
      * @param shape "polygon" or "route", drawn in place of the circle
      * @param points about how many points that shape has
+     * @param leadSeconds how much later it asks about; empty for now
      * @param app the app that sends it, with a key of its own
      */
     public record QuerySpec(
@@ -235,5 +236,6 @@ public record Scenario(
             OptionalDouble slackMeters,
             Optional<String> shape,
             OptionalInt points,
+            List<Double> leadSeconds,
             Optional<String> app) {}
 }

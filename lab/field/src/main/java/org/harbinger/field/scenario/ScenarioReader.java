@@ -212,6 +212,7 @@ final class ScenarioReader {
                 "slack_m",
                 "shape",
                 "points",
+                "in_s",
                 "app");
         List<Double> min = query.numbers("min", -MOST_VALUE, MOST_VALUE);
         List<Double> max = query.numbers("max", -MOST_VALUE, MOST_VALUE);
@@ -233,6 +234,7 @@ final class ScenarioReader {
                 query.optionalNumber("slack_m", 0, MOST_METERS),
                 query.has("shape") ? Optional.of(query.oneOf("shape", List.of("polygon", "route"))) : Optional.empty(),
                 query.optionalCount("points", 12, 10_000),
+                query.numbers("in_s", 0, 3_600),
                 query.has("app") ? Optional.of(query.text("app")) : Optional.empty());
     }
 

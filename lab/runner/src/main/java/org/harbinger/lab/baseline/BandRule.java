@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -45,7 +46,7 @@ final class BandRule extends Rule {
         int[] sensors = need.sensors().elements();
         int size = need.sensors().size();
         probabilities = FloatArrays.grow(probabilities, size, 0);
-        forecaster.probabilities(sensors, 0, size, need.query().range(), nowMillis(), probabilities);
+        forecaster.probabilities(sensors, 0, size, need.query().range(), ForecastTime.now(nowMillis()), probabilities);
         for (int i = 0; i < size; i++) {
             boolean certain = probabilities[i] <= doubt || probabilities[i] >= 1 - doubt;
             if (!certain) {
@@ -57,7 +58,7 @@ final class BandRule extends Rule {
     @Override
     float probability(int sensor, Range range) {
         one[0] = sensor;
-        forecaster.probabilities(one, 0, 1, range, nowMillis(), oneProbability);
+        forecaster.probabilities(one, 0, 1, range, ForecastTime.now(nowMillis()), oneProbability);
         return oneProbability[0];
     }
 

@@ -81,6 +81,7 @@ public final class Checker {
 
     /** The checks that need only the writes, and the client's other answers. */
     public void byItself(QueryRecord exchange) {
+        labels.checkTime(exchange.request().query(), exchange.pages());
         List<int[]> sensors = new ArrayList<>();
         for (ReceivedPage page : exchange.pages()) {
             sensors.add(roster.resolve(page.answer().rows()));

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.FaultLog;
@@ -72,6 +74,28 @@ final class Labels {
         return stretch != null && fromMillis <= stretch.getValue();
     }
 
+    /** An answer names a later time exactly if it was asked about one. That is the time asked about, on every page. */
+    void checkTime(Query query, List<ReceivedPage> pages) {
+        for (ReceivedPage page : pages) {
+            OptionalLong named = page.answer().forecastForMillis();
+            if (!named.equals(pages.getFirst().answer().forecastForMillis())
+                    || !isTimeAsked(named, query.later(), pages.getFirst())) {
+                findings.violation(
+                        () -> "a page asked for at " + page.askedMillis() + " is for " + named + ", in " + query);
+            }
+        }
+    }
+
+    private boolean isTimeAsked(OptionalLong named, @Nullable LaterTime later, ReceivedPage first) {
+        if (later == null || !later.isRelative()) {
+            return named.equals(later == null ? OptionalLong.empty() : OptionalLong.of(later.millis()));
+        }
+        long arrivedMillis = named.orElse(0) - later.millis();
+        boolean inTime = arrivedMillis >= first.askedMillis() - SLACK_MILLIS
+                && arrivedMillis <= first.receivedMillis() + SLACK_MILLIS;
+        return named.isPresent() && (inTime || isTimeUnknown(first.askedMillis(), first.receivedMillis()));
+    }
+
     /** Holds each row to what it says itself, and to the operator's word. */
     void checkClaims(Query query, ReceivedPage page, int[] sensors) {
         for (int row = 0; row < sensors.length; row++) {
@@ -105,6 +129,9 @@ final class Labels {
         float chance = rows.probability(row);
         if (chance < 0 || chance > 1 || !follows(label, chance, query)) {
             return "which its probability does not allow";
+        }
+        if (label == Label.VERIFIED_MATCH && query.later() != null) {
+            return "though no reading can verify a later time";
         }
         boolean matches = label == Label.VERIFIED_MATCH || (label == Label.PREDICTED_MATCH && chance > 0);
         if (matches && !roster.mayBeInService(sensor, page.askedMillis(), page.receivedMillis())) {
@@ -155,7 +182,7 @@ final class Labels {
                 && own.equals(newest)
                 && own.timeMillis() > historyEndMillis
                 && hasAge(rows, row)
-                && isTooSure(query, rows.probability(row), rows.value(row), ageMillis(rows, row) + 1000)) {
+                && isTooSure(query, page, rows.probability(row), rows.value(row), ageMillis(rows, row) + 1000)) {
             return "against its own reading of " + own.value() + " at " + own.timeMillis();
         }
         if (rows.label(row) != Label.PREDICTED_MATCH && rows.label(row) != Label.REJECTED) {
@@ -192,10 +219,13 @@ final class Labels {
                 && known.receivedMillis() < page.askedMillis()
                 && known.datedMillis() > historyEndMillis
                 && !roster.isWrittenTo(newest.sensor(), known.datedMillis(), page.receivedMillis())
-                && isTooSure(query, chance, newest.value(), page.receivedMillis() - known.datedMillis());
+                && isTooSure(query, page, chance, newest.value(), page.receivedMillis() - known.datedMillis());
     }
 
-    private static boolean isTooSure(Query query, float chance, double value, long mostAgeMillis) {
+    private static boolean isTooSure(
+            Query query, ReceivedPage page, float chance, double value, long mostAgeNowMillis) {
+        long leadMillis = page.answer().forecastForMillis().orElse(0) - page.askedMillis();
+        long mostAgeMillis = mostAgeNowMillis + Math.max(0, leadMillis);
         double against = query.range().contains(value) ? 1 - chance : chance;
         return (mostAgeMillis <= FRESH_MILLIS && against > MOST_AGAINST_FRESH + ROUNDING)
                 || (mostAgeMillis <= MOMENT_MILLIS && against > MOST_AGAINST_A_MOMENT + ROUNDING);

@@ -6,11 +6,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -166,6 +168,9 @@ final class Codec {
         writeDoubles(out, query.confidence(), query.rejectBelow());
         out.writeInt(query.limit());
         out.writeInt(Objects.requireNonNullElse(query.maxAgeSeconds(), 0));
+        LaterTime later = query.later();
+        writeOptional(out, later == null ? OptionalLong.empty() : OptionalLong.of(later.millis()));
+        out.writeBoolean(later != null && later.isRelative());
     }
 
     private static Query readQuery(DataInput in) throws IOException {
@@ -180,7 +185,21 @@ final class Codec {
                 in.readInt(),
                 null);
         int maxAgeSeconds = in.readInt();
-        return maxAgeSeconds == 0 ? query : query.withMaxAgeSeconds(maxAgeSeconds);
+        OptionalLong laterMillis = readOptional(in);
+        boolean isRelative = in.readBoolean();
+        return query.withMaxAgeSeconds(maxAgeSeconds == 0 ? null : maxAgeSeconds)
+                .withLater(laterMillis.isEmpty() ? null : new LaterTime(isRelative, laterMillis.getAsLong()));
+    }
+
+    private static void writeOptional(DataOutput out, OptionalLong number) throws IOException {
+        out.writeBoolean(number.isPresent());
+        if (number.isPresent()) {
+            out.writeLong(number.getAsLong());
+        }
+    }
+
+    private static OptionalLong readOptional(DataInput in) throws IOException {
+        return in.readBoolean() ? OptionalLong.of(in.readLong()) : OptionalLong.empty();
     }
 
     private static void writeArea(DataOutput out, Area area) throws IOException {
@@ -210,6 +229,7 @@ final class Codec {
         }
         out.writeUTF(Objects.requireNonNullElse(answer.nextCursor(), ""));
         out.writeLong(answer.sentAtMillis());
+        writeOptional(out, answer.forecastForMillis());
     }
 
     private static Answer readAnswer(DataInput in) throws IOException {
@@ -223,7 +243,14 @@ final class Codec {
         }
         String cursor = in.readUTF();
         return new Answer(
-                counts, expectedMatches, rows, complete, missing, cursor.isEmpty() ? null : cursor, in.readLong());
+                        counts,
+                        expectedMatches,
+                        rows,
+                        complete,
+                        missing,
+                        cursor.isEmpty() ? null : cursor,
+                        in.readLong())
+                .withForecastFor(readOptional(in));
     }
 
     private static void writeRows(DataOutput out, Rows rows) throws IOException {

@@ -22,13 +22,14 @@ public record ReceivedPage(Answer answer, long askedMillis, long receivedMillis,
         IntStream.range(0, answer.rows().size()).filter(keep).forEach(row -> kept.add(answer.rows(), row));
         return new ReceivedPage(
                 new Answer(
-                        answer.counts(),
-                        answer.expectedMatches(),
-                        kept,
-                        answer.complete(),
-                        answer.missing(),
-                        answer.nextCursor(),
-                        answer.sentAtMillis()),
+                                answer.counts(),
+                                answer.expectedMatches(),
+                                kept,
+                                answer.complete(),
+                                answer.missing(),
+                                answer.nextCursor(),
+                                answer.sentAtMillis())
+                        .withForecastFor(answer.forecastForMillis()),
                 askedMillis,
                 receivedMillis,
                 receivedNanos);

@@ -17,7 +17,11 @@ public final class RecentContacts {
     /** The last of each, where it is quick to reach. */
     private final long[] latest;
 
+    private final double[] lastValues;
+
     public RecentContacts(int sensorCount) {
+        lastValues = new double[sensorCount];
+        Arrays.fill(lastValues, Double.NaN);
         latest = new long[sensorCount];
         Arrays.fill(latest, 1);
         entries = new long[sensorCount][];
@@ -40,7 +44,15 @@ public final class RecentContacts {
         kept[at] = entry;
         entries[contact.sensor()] = kept;
         latest[contact.sensor()] = kept[kept.length - 1];
+        if (contact.answered() && at == kept.length - 1) {
+            lastValues[contact.sensor()] = contact.value();
+        }
         return kept.length;
+    }
+
+    /** The latest value that the sensor has answered with, however long ago, or NaN. */
+    public double lastValue(int sensor) {
+        return lastValues[sensor];
     }
 
     public int countInHourBefore(int sensor, long timeMillis) {

@@ -25,12 +25,13 @@ public final class AsSent {
 
     private static Answer with(Answer answer, Counts counts, Rows rows) {
         return new Answer(
-                counts,
-                answer.expectedMatches(),
-                rows,
-                answer.complete(),
-                answer.missing(),
-                answer.nextCursor(),
-                answer.sentAtMillis());
+                        counts,
+                        answer.expectedMatches(),
+                        rows,
+                        answer.complete(),
+                        answer.missing(),
+                        answer.nextCursor(),
+                        answer.sentAtMillis())
+                .withForecastFor(answer.forecastForMillis());
     }
 }

@@ -125,6 +125,16 @@ public final class ReportFiles {
         root.putObject("verification")
                 .put("cases", (long) score.verified().whole())
                 .put("verified", score.verified().fraction());
+        ArrayNode arrivals = root.putArray("arrivals");
+        score.arrivals()
+                .forEach(own -> arrivals.addObject()
+                        .put("kind", own.kind())
+                        .put("in_s", own.leadSeconds())
+                        .put("brier", own.brier().fraction())
+                        .put("last_value_brier", own.lastValueBrier().fraction())
+                        .put("calibration_error", measured(own.calibrationError()))
+                        .put("tail_wrong", own.tail().part())
+                        .put("tail_stated", own.tail().whole()));
         ArrayNode slices = root.putArray("slices");
         for (Slice slice : score.slices()) {
             ObjectNode node = slices.addObject().put("kind", slice.kind()).put("part", WireNames.of(slice.part()));

@@ -26,6 +26,7 @@ final class Summary {
                 report.scenario().durationMillis() / 1000);
         summary.promises();
         summary.quality();
+        summary.arrivals();
         summary.text.append(gates.describe());
         summary.queries();
         summary.faults();
@@ -66,6 +67,22 @@ final class Summary {
         line(
                 "Contacts: %,d, or %.2f a sensor-hour; at most %d in an hour for a sensor, and %d a second for a gateway",
                 contacts.total(), contacts.perSensorHour(), contacts.mostInAnyHour(), contacts.peakGatewayPerS());
+    }
+
+    private void arrivals() {
+        if (!report.score().arrivals().isEmpty()) {
+            line("%n%-14s %6s %8s %11s %12s %6s", "Later times", "in_s", "Brier", "last value", "calibration", "tails");
+        }
+        report.score()
+                .arrivals()
+                .forEach(score -> line(
+                        "%-14s %6d %8.4f %11.4f %12.3f %6.2f",
+                        score.kind(),
+                        score.leadSeconds(),
+                        score.brier().fraction(),
+                        score.lastValueBrier().fraction(),
+                        score.calibrationError(),
+                        score.tail().fraction()));
     }
 
     private void queries() {

@@ -18,6 +18,7 @@ public record Gates(Map<String, List<Limit>> limits) {
     private static final int LEAST_VERIFICATION_CASES = 100;
     private static final double MOST_CALIBRATION_ERROR = 0.03;
     private static final double MOST_WRONG_OVER_STATED = 1.5;
+    private static final double MOST_BRIER_OVER_LAST_VALUE = 0.85;
     /** With fewer errors allowed than this, chance decides {@code tails}. */
     private static final double LEAST_TAIL_ERRORS = 30;
 
@@ -66,7 +67,30 @@ public record Gates(Map<String, List<Limit>> limits) {
         limits.put(
                 "verification",
                 List.of(share("city", "unverified", ours.verified().rest(), 0.1, LEAST_VERIFICATION_CASES)));
+        if (!ours.arrivals().isEmpty()) {
+            limits.put(
+                    "arrival",
+                    ArrivalScore.pooled(ours.arrivals().stream(), ArrivalScore.BY_KIND).stream()
+                            .flatMap(Gates::arrival)
+                            .toList());
+        }
         return new Gates(limits);
+    }
+
+    /** A kind's forecasts for later times must pass {@code calibration} and {@code tails}, and clearly beat the last value. */
+    private static Stream<Limit> arrival(ArrivalScore score) {
+        double brierOverLastValue =
+                score.brier().part() / score.lastValueBrier().part();
+        boolean judged = score.lastValueBrier().part() >= LEAST_TAIL_ERRORS;
+        return Stream.of(
+                new Limit(score.kind(), "calibration error", score.calibrationError(), MOST_CALIBRATION_ERROR),
+                tail(score.kind(), score.tail()),
+                new Limit(
+                        score.kind(),
+                        "Brier score over the last value's",
+                        brierOverLastValue,
+                        MOST_BRIER_OVER_LAST_VALUE,
+                        judged));
     }
 
     public static Limit unchecked(String kind, Share unchecked) {

@@ -12,9 +12,15 @@ import java.util.stream.Stream;
  *
  * @param answered of the sampled queries outside faults
  * @param verified of the true matches that verification queries returned, where a read could be expected
+ * @param arrivals of the queries about a later time, which the rest leaves out
  */
 public record Score(
-        Map<String, OfKind> kinds, List<Slice> slices, Share answered, Share verified, List<JumpBook.Verdict> jumps) {
+        Map<String, OfKind> kinds,
+        List<Slice> slices,
+        Share answered,
+        Share verified,
+        List<JumpBook.Verdict> jumps,
+        List<ArrivalScore> arrivals) {
     /** The cases over which calibration is judged. */
     public enum Period {
         WHOLE_RUN,
@@ -106,6 +112,8 @@ public record Score(
                 List.copyOf(pooled.values()),
                 answered.plus(other.answered),
                 verified.plus(other.verified),
-                List.copyOf(worst.values()));
+                List.copyOf(worst.values()),
+                ArrivalScore.pooled(
+                        Stream.concat(arrivals.stream(), other.arrivals.stream()), ArrivalScore.BY_KIND_AND_LEAD));
     }
 }

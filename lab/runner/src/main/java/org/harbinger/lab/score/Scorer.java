@@ -40,6 +40,7 @@ public final class Scorer {
     private final long startMillis;
     private final Map<String, KindBook> books = new TreeMap<>();
     private final JumpBook jumps;
+    private final ArrivalBook arrivals;
     private Share answered = Share.NONE;
     private Share verified = Share.NONE;
     private long lastHerdMillis;
@@ -53,6 +54,7 @@ public final class Scorer {
         this.faults = faults;
         this.startMillis = startMillis;
         this.jumps = new JumpBook(truth, roster.sensors());
+        this.arrivals = new ArrivalBook(truth, contacts, roster.sensors().count(), startMillis);
     }
 
     /** Scores an exchange, unless it belongs to the warm-up or is outside the sample. */
@@ -78,6 +80,13 @@ public final class Scorer {
         }
         lastMillis = Math.max(lastMillis, exchange.plannedMillis());
         Statement statement = new Statement(exchange, roster);
+        if (request.sampled() && !faults.overlaps(exchange.plannedMillis(), exchange.endedMillis())) {
+            answered = answered.plus(new Share(exchange.isAnswered() ? 1 : 0, 1));
+        }
+        if (request.query().later() != null) {
+            arrivals.add(exchange, request.query().later(), statement);
+            return;
+        }
         if (exchange.isAnswered() && request.query().mode() != Mode.COUNT && request.app() == null) {
             jumps.add(request.query(), statement);
         }
@@ -93,7 +102,13 @@ public final class Scorer {
             kinds.put(kind, book.score());
             slices.addAll(book.slices(kind));
         });
-        return new Score(kinds, slices, answered, verified, jumps.verdicts(books.keySet(), lastMillis - MINUTE_MILLIS));
+        return new Score(
+                kinds,
+                slices,
+                answered,
+                verified,
+                jumps.verdicts(books.keySet(), lastMillis - MINUTE_MILLIS),
+                arrivals.scores());
     }
 
     /** The marking of one answer. */
@@ -129,9 +144,6 @@ public final class Scorer {
             }
             if (!request.sampled()) {
                 return;
-            }
-            if (faultless) {
-                answered = answered.plus(new Share(exchange.isAnswered() ? 1 : 0, 1));
             }
             if (query.mode() != Mode.COUNT) {
                 record(query.mode() == Mode.TOP ? markTop() : markListing());

@@ -3,6 +3,7 @@ package org.harbinger.lab.traffic;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Area;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -54,6 +55,9 @@ final class Mix {
                 .withSlackMeters(line.slackMeters().orElse(0))
                 .withMaxAgeSeconds(
                         line.maxAgeSeconds().isPresent() ? line.maxAgeSeconds().getAsInt() : null);
+        if (!line.leadSeconds().isEmpty()) {
+            query = query.withLater(new LaterTime(true, Math.round(1000 * pick(line.leadSeconds(), 0, random))));
+        }
         return new Drawn(query, line.app().orElse(null));
     }
 

@@ -3,13 +3,16 @@ package org.harbinger.lab.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.lab.evidence.Street.*;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -341,6 +344,34 @@ class CheckerTest {
         void catchesAPredictedMatchUnderTheConfidence() {
             answerAfter(100, ONE, SEVEN.aged(100).as(Label.PREDICTED_MATCH, 0.89));
             assertLie("its probability does not allow");
+        }
+
+        /** Asks about ten minutes ahead, and gets an answer that is for so many seconds ahead. */
+        private void answerFor(int seconds, Row row) {
+            long askedMillis = READ + 1_000;
+            checker.exchange(QueryRecord.of(
+                    Street.request(0, ONE.withLater(LaterTime.in(Duration.ofMinutes(10)))),
+                    askedMillis,
+                    Street.answer(true, row).withForecastFor(OptionalLong.of(askedMillis + 1000L * seconds)),
+                    askedMillis + 10));
+        }
+
+        @Test
+        void letsAForecastForALaterTimeGoAgainstAFreshReading() {
+            answerFor(600, SEVEN.aged(1).as(Label.UNCHECKED, 0.2));
+            assertKept();
+        }
+
+        @Test
+        void catchesAnAnswerForAnotherTime() {
+            answerFor(0, SEVEN.aged(1));
+            assertLie("is for");
+        }
+
+        @Test
+        void catchesAVerifiedMatchForALaterTime() {
+            answerFor(600, verified(0, 1, 7, READ + 5_000));
+            assertLie("no reading can verify a later time");
         }
 
         @Test

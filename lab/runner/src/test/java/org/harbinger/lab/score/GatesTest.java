@@ -32,6 +32,7 @@ class GatesTest {
                 hours,
                 ALL,
                 ALL,
+                List.of(),
                 List.of());
     }
 
@@ -62,7 +63,7 @@ class GatesTest {
     void failsAbstainingMiscalibrationThinTailsAndUnverifiedMatches() {
         Score.OfKind poor = new Score.OfKind(
                 POLL.errorsOf("bay"), new Share(40, 1000), offBy(0.031), new Share(151, 100), Score.InStorm.NONE);
-        Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100), List.of());
+        Score score = new Score(Map.of("bay", poor), List.of(), ALL, new Share(89, 100), List.of(), List.of());
         assertThat(Gates.withoutPoll(score).failures())
                 .hasSize(4)
                 .allSatisfy(
@@ -78,8 +79,9 @@ class GatesTest {
                 List.of(new Slice("bay", Slice.Part.HOUR, 0, few)),
                 new Share(50, 50),
                 new Share(5, 5),
+                List.of(),
                 List.of());
-        Score silent = new Score(Map.of(), List.of(), Share.NONE, Share.NONE, List.of());
+        Score silent = new Score(Map.of(), List.of(), Share.NONE, Share.NONE, List.of(), List.of());
 
         assertThat(Gates.of(score, score).failures())
                 .hasSize(6)

@@ -1,0 +1,71 @@
+package org.harbinger.core.forecast;
+
+import java.util.stream.IntStream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.ValueEstimate;
+
+/** Reads a {@link ValueEstimate} off a distribution. The mean is that of evenly spaced quantiles, so no spike sways it. */
+final class Quantiles {
+    private static final int COUNT = 50;
+    private static final float OUTSIDE = (float) (1 - ValueEstimate.COVERAGE) / 2;
+    /** The level of the chance of being at least at each quantile, from the lowest. */
+    private static final int[] LEVELS = IntStream.range(0, COUNT)
+            .map(i -> LogOdds.level(1 - (i + 0.5f) / COUNT))
+            .toArray();
+
+    private static final int SHOWN_DIGITS = 6;
+    /** Those that a double holds exactly. */
+    private static final double[] POWERS_OF_TEN =
+            IntStream.rangeClosed(0, 22).mapToDouble(n -> StrictMath.pow(10, n)).toArray();
+
+    private Quantiles() {}
+
+    static ValueEstimate ofTwoStates(float chanceOfOne) {
+        return new ValueEstimate(
+                shown(chanceOfOne), chanceOfOne >= 1 - OUTSIDE ? 1 : 0, chanceOfOne >= OUTSIDE ? 1 : 0);
+    }
+
+    /** From a traced sketch's levels at its first time. */
+    static ValueEstimate of(Sketch sketch) {
+        Kind kind = sketch.kind;
+        double change = 0;
+        for (int level : LEVELS) {
+            change += greatestWith(level, sketch) / COUNT - sketch.lastValue / COUNT;
+        }
+        return new ValueEstimate(
+                shown(Math.clamp(sketch.lastValue + change, kind.min(), kind.max())),
+                shown(greatestWith(LogOdds.level(1 - OUTSIDE), sketch)),
+                shown(greatestWith(LogOdds.level(OUTSIDE), sketch)));
+    }
+
+    /** The greatest value that the sensor reaches with at least the chance of a level. */
+    private static double greatestWith(int level, Sketch sketch) {
+        int[] levels = sketch.levels[0];
+        int[] positions = sketch.positions;
+        int next = 0;
+        while (next < sketch.size && levels[next] >= level) {
+            next++;
+        }
+        if (next == 0 || next == sketch.size) {
+            return next == 0 ? sketch.kind.min() : sketch.edgeAt(positions[next - 1]);
+        }
+        int point = next - 1;
+        int position = positions[point]
+                + (positions[next] - positions[point]) * (levels[point] - level) / (levels[point] - levels[next]);
+        double nearest = sketch.edgeAt(position);
+        return sketch.kind.family() == Family.COUNT && sketch.positionOf(nearest) > position ? nearest - 1 : nearest;
+    }
+
+    /** Rounds to six digits, or to a whole number if that has more. */
+    private static double shown(double value) {
+        int places = 0;
+        while (places < POWERS_OF_TEN.length
+                && Math.abs(value) * POWERS_OF_TEN[places] < POWERS_OF_TEN[SHOWN_DIGITS - 1]) {
+            places++;
+        }
+        return places == POWERS_OF_TEN.length
+                ? value
+                : Math.rint(value * POWERS_OF_TEN[places]) / POWERS_OF_TEN[places];
+    }
+}
