@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryHolder {
     private @Nullable Entry entry;
-    private boolean hasKeys;
+    private long keysAsOfIndex = -1;
     private long @Nullable [] keys;
 
     EntryHolder(Entry entry) {
@@ -25,10 +25,10 @@ final class EntryHolder {
         return Objects.requireNonNull(entry, "the entry was released");
     }
 
-    /** What the entry touches, or null for everything. The machine is asked once. */
-    long @Nullable [] keys(MachineDriver machine) {
-        if (!hasKeys) {
-            hasKeys = true;
+    /** What the entry touches, or null for everything. The machine is asked again whenever it has applied more. */
+    long @Nullable [] keys(MachineDriver machine, long appliedIndex) {
+        if (keysAsOfIndex != appliedIndex) {
+            keysAsOfIndex = appliedIndex;
             keys = entry().hasCommand() ? machine.keys(entry().getCommand()) : new long[0];
         }
         return keys;

@@ -47,7 +47,7 @@ record LogTail(
         long[] all = NO_KEYS;
         for (long index = state.lastApplied() + 1; index <= replica.core.lastIndex(); index++) {
             long[] keys = state.log().getLogEntry(index).getOperation() instanceof EntryHolder holder
-                    ? holder.keys(replica.driver)
+                    ? holder.keys(replica.driver, state.lastApplied())
                     : NO_KEYS; // A change of members is nothing to the machine.
             if (keys == null || all.length + keys.length > MOST_KEYS) {
                 return null;

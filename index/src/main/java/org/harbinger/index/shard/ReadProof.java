@@ -59,6 +59,9 @@ public record ReadProof(Vouch vouch, LongSet doubted) {
         LongSet doubted = new LongOpenHashSet(0);
         for (long key : keys) {
             if (touched.test(key)) {
+                if (TouchedPlaces.isRegistration(key)) {
+ return null;
+}
                 doubted.add(key);
             }
         }

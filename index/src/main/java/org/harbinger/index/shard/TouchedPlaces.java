@@ -1,5 +1,10 @@
 package org.harbinger.index.shard;
 
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Registration;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.harbinger.api.Area;
@@ -12,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
- * places of the sensors whose outcomes or pushes it brings. A charge shows in no answer.
+ * places of the sensors that it changes. Each says whether the sensor may come, go or be described differently there, or only
+ * gets a new reading or model. A charge shows in no answer.
  */
 public final class TouchedPlaces implements LongPredicate {
-    /** A key holds its degrees as floats, which are off by less than this. */
-    private static final double SLACK_DEGREES = 2e-5;
+    /** A key holds its degrees as floats, less the bit below. They are off by less than this. */
+    private static final double SLACK_DEGREES = 3e-5;
+
+    private static final long REGISTRATION = 1;
 
     private final Area area;
     private @Nullable Shape shape;
@@ -25,19 +33,51 @@ public final class TouchedPlaces implements LongPredicate {
         this.area = area;
     }
 
-    /** Null for a command that may change any answer. One that has keys moves no sensor. */
+    /** Null for a command that may change any answer. */
     static long @Nullable [] keys(SensorTable table, Command command) {
-        if (command.hasObserve()) {
-            Observe observe = command.getObserve();
+        return switch (command.getCommandCase()) {
+            case CONTACTS -> keys(table, command.getContacts());
+            case OBSERVE -> keys(table, command.getObserve());
+            case UPLOAD_MODELS -> keys(
+                    table,
+                    command.getUploadModels().getRowsCount(),
+                    i -> command.getUploadModels().getRows(i).getId());
+            case PLACE -> arrivals(table, command.getPlace().getRowsList());
+            case FREEZE -> departures(table, command.getFreeze().getRowsList());
+            case DEPART -> departures(table, command.getDepart().getRowsList());
+            case SEAL -> new long[0]; // It stops only writes.
+            default -> null;
+        };
+    }
+
+    private static long[] arrivals(SensorTable table, List<Registration> rows) {
+        return LongStream.concat(
+                        rows.stream().mapToLong(row -> key(row.getLat(), row.getLon()) | REGISTRATION),
+                        registeredPlaces(table, rows.stream().map(Registration::getId)))
+                .toArray();
+    }
+
+    private static long[] departures(SensorTable table, List<Leaver> rows) {
+        return registeredPlaces(table, rows.stream().map(Leaver::getId)).toArray();
+    }
+
+    /** Wherever an earlier unapplied command puts one of these sensors, that command has a key. */
+    private static LongStream registeredPlaces(SensorTable table, Stream<String> ids) {
+        return ids.mapToInt(table::slotOf)
+                .filter(slot -> slot != SensorTable.NO_SLOT)
+                .mapToLong(slot -> key(table.lat(slot), table.lon(slot)) | REGISTRATION);
+    }
+
+    private static long @Nullable [] keys(SensorTable table, Observe observe) {
             int pushes = observe.getPushesCount();
             return keys(
                     table,
                     pushes + observe.getDueCount(),
                     i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes));
         }
-        Contacts contacts = command.getContacts();
-        if (!command.hasContacts()
-                || contacts.getOpensTerm()
+
+    private static long @Nullable [] keys(SensorTable table, Contacts contacts) {
+        if (contacts.getOpensTerm()
                 || contacts.getUndates()
                 || contacts.getOutdatesAfterMs() != 0
                 || contacts.getGatewaysCount() > 0) {
@@ -67,7 +107,12 @@ public final class TouchedPlaces implements LongPredicate {
 
     static long key(double lat, double lon) {
         return (long) Float.floatToRawIntBits((float) lat) << Integer.SIZE
-                | Integer.toUnsignedLong(Float.floatToRawIntBits((float) lon));
+                | (Integer.toUnsignedLong(Float.floatToRawIntBits((float) lon)) & ~REGISTRATION);
+    }
+
+    /** Whether the command may change which sensors a search finds at that place. */
+    static boolean isRegistration(long key) {
+        return (key & REGISTRATION) != 0;
     }
 
     @Override

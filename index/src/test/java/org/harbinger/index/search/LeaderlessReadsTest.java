@@ -79,14 +79,29 @@ class LeaderlessReadsTest {
     }
 
     @Test
-    void aRegistrationInDoubtWaitsForTheElection() {
+    void onlySearchesNearARegistrationInDoubtWaitForTheElection() {
         var _ = cluster.node(leader).registry().putAll(List.of(TestCluster.sensor("new", new Random(1))));
         cutLeaderOffOnce(() -> table(leader).slotOf("new") != SensorTable.NO_SLOT);
 
+        assertThat(searchAtOnce(followers.getFirst(), spot(sensors.getLast())).complete()).isTrue();
         Answer answer = cluster.search(followers.getFirst(), TestCluster.nearby());
 
         assertThat(answer.complete()).isTrue();
         assertThat(TestCluster.ids(answer)).contains("new");
+    }
+
+    @Test
+    void aCursorOutlivesARegistrationElsewhereThatOnlyItsServerHasApplied() {
+        Sensor far = Sensor.of("far", TestCluster.KIND, TestCluster.GATEWAYS.getFirst(), 40, 10);
+        var _ = cluster.node(leader).registry().putAll(List.of(far));
+        cutLeaderOffOnce(() -> table(leader).slotOf("far") != SensorTable.NO_SLOT);
+        Query listing = TestCluster.nearby().withLimit(10);
+        Answer first = cluster.search(leader, listing);
+
+        Answer second = cluster.search(followers.getFirst(), listing.withCursor(first.nextCursor()));
+
+        assertThat(second.complete()).isTrue();
+        assertThat(TestCluster.ids(second)).hasSize(10).doesNotContainAnyElementsOf(TestCluster.ids(first));
     }
 
     @Test

@@ -1,5 +1,10 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.shard.wire.Drop;
+import org.harbinger.index.shard.wire.Freeze;
+import org.harbinger.index.shard.wire.Depart;
+import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.Registration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -39,6 +44,27 @@ class TouchedPlacesTest {
     }
 
     @Test
+    void aRegistrationTouchesTheSensorsOldPlaceAndItsNew() {
+        table.add(Sensor.of("s", "bike-dock", "g", 10, 179.99999), 1);
+        Registration.Builder row = Registration.newBuilder().setId("s").setLat(20).setLon(-179.99999);
+        Leaver.Builder leaver = Leaver.newBuilder().setId("s");
+        Command.Builder command = Command.newBuilder();
+
+        assertThat(registers(command.setPlace(Place.newBuilder().addRows(row)), 10, 179.99999)).isTrue();
+        assertThat(registers(command, 20, -179.99999)).isTrue();
+        assertThat(registers(command, 15, 180)).isFalse();
+        assertThat(registers(command.setFreeze(Freeze.newBuilder().addRows(leaver)), 10, 179.99999)).isTrue();
+        assertThat(registers(command.setDepart(Depart.newBuilder().addRows(leaver)), 10, 179.99999)).isTrue();
+        assertThat(registers(command, 20, -179.99999)).isFalse();
+    }
+
+    private boolean registers(Command.Builder command, double lat, double lon) {
+        return LongStream.of(TouchedPlaces.keys(table, command.build()))
+                .filter(TouchedPlaces::isRegistration)
+                .anyMatch(new TouchedPlaces(new Area.Circle(lat, lon, 0)));
+    }
+
+    @Test
     void aChargeTouchesNothing() {
         assertThat(touches(Contacts.newBuilder().addCharges(Charge.newBuilder().setId("s")), Area.EVERYWHERE))
                 .isFalse();
@@ -48,7 +74,7 @@ class TouchedPlacesTest {
     void anyOtherCommandTouchesEverything() {
         Command.Builder command = Command.newBuilder();
         assertThat(TouchedPlaces.keys(
-                        table, command.setPlace(Place.newBuilder()).build()))
+                        table, command.setDrop(Drop.newBuilder()).build()))
                 .isNull();
         Contacts.Builder unknown =
                 Contacts.newBuilder().addCloses(Close.newBuilder().setId("unknown"));
