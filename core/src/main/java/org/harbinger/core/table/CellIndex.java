@@ -5,7 +5,7 @@ import java.util.Arrays;
 import org.harbinger.core.geo.Shape;
 
 /**
- * A packed, immutable R-tree over the first slots of a table. The slots are in cell order, so neighbours in the
+ * A packed, immutable R-tree over a run of slots of a table. The slots are in cell order, so neighbours in the
  * array are neighbours on the ground; each 16 have a bounding box, and so have each 16 boxes, up to the root.
  */
 final class CellIndex {
@@ -76,24 +76,28 @@ final class CellIndex {
         }
     }
 
-    /** This index with the table's slots up to {@code size} merged in. */
+    /** This index of a table's first slots, with those up to {@code size} merged in. */
     CellIndex extendedTo(int size, SensorTable table) {
-        int known = slots.length;
-        long[] cells = new long[size - known];
-        Arrays.setAll(cells, i -> table.cell(known + i));
+        return with(slots.length, size, table);
+    }
+
+    /** This index with the slots from {@code first} up to {@code size} merged in. */
+    CellIndex with(int first, int size, SensorTable table) {
+        long[] cells = new long[size - first];
+        Arrays.setAll(cells, i -> table.cell(first + i));
         int[] order = new int[cells.length];
         Arrays.setAll(order, i -> i);
         IntArrays.stableSort(order, (a, b) -> Long.compare(cells[a], cells[b]));
 
-        int[] merged = new int[size];
+        int[] merged = new int[slots.length + order.length];
         int copied = 0;
         for (int i = 0; i < order.length; i++) {
             int before = firstAbove(cells[order[i]], copied, table);
             System.arraycopy(slots, copied, merged, copied + i, before - copied);
-            merged[before + i] = known + order[i];
+            merged[before + i] = first + order[i];
             copied = before;
         }
-        System.arraycopy(slots, copied, merged, copied + order.length, known - copied);
+        System.arraycopy(slots, copied, merged, copied + order.length, slots.length - copied);
         return new CellIndex(merged, boxesOver(merged, table));
     }
 

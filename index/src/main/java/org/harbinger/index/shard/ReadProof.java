@@ -60,8 +60,8 @@ public record ReadProof(Vouch vouch, LongSet doubted) {
         for (long key : keys) {
             if (touched.test(key)) {
                 if (TouchedPlaces.isRegistration(key)) {
- return null;
-}
+                    return null;
+                }
                 doubted.add(key);
             }
         }

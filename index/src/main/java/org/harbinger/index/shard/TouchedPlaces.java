@@ -1,18 +1,18 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.harbinger.index.shard.wire.Leaver;
-import org.harbinger.index.shard.wire.Registration;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +38,11 @@ public final class TouchedPlaces implements LongPredicate {
         return switch (command.getCommandCase()) {
             case CONTACTS -> keys(table, command.getContacts());
             case OBSERVE -> keys(table, command.getObserve());
-            case UPLOAD_MODELS -> keys(
-                    table,
-                    command.getUploadModels().getRowsCount(),
-                    i -> command.getUploadModels().getRows(i).getId());
+            case UPLOAD_MODELS ->
+                keys(
+                        table,
+                        command.getUploadModels().getRowsCount(),
+                        i -> command.getUploadModels().getRows(i).getId());
             case PLACE -> arrivals(table, command.getPlace().getRowsList());
             case FREEZE -> departures(table, command.getFreeze().getRowsList());
             case DEPART -> departures(table, command.getDepart().getRowsList());
@@ -69,12 +70,12 @@ public final class TouchedPlaces implements LongPredicate {
     }
 
     private static long @Nullable [] keys(SensorTable table, Observe observe) {
-            int pushes = observe.getPushesCount();
-            return keys(
-                    table,
-                    pushes + observe.getDueCount(),
-                    i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes));
-        }
+        int pushes = observe.getPushesCount();
+        return keys(
+                table,
+                pushes + observe.getDueCount(),
+                i -> i < pushes ? observe.getPushes(i).getId() : observe.getDue(i - pushes));
+    }
 
     private static long @Nullable [] keys(SensorTable table, Contacts contacts) {
         if (contacts.getOpensTerm()

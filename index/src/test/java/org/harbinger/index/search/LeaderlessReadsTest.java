@@ -83,7 +83,8 @@ class LeaderlessReadsTest {
         var _ = cluster.node(leader).registry().putAll(List.of(TestCluster.sensor("new", new Random(1))));
         cutLeaderOffOnce(() -> table(leader).slotOf("new") != SensorTable.NO_SLOT);
 
-        assertThat(searchAtOnce(followers.getFirst(), spot(sensors.getLast())).complete()).isTrue();
+        assertThat(searchAtOnce(followers.getFirst(), spot(sensors.getLast())).complete())
+                .isTrue();
         Answer answer = cluster.search(followers.getFirst(), TestCluster.nearby());
 
         assertThat(answer.complete()).isTrue();

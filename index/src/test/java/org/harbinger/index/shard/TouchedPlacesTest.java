@@ -1,10 +1,5 @@
 package org.harbinger.index.shard;
 
-import org.harbinger.index.shard.wire.Drop;
-import org.harbinger.index.shard.wire.Freeze;
-import org.harbinger.index.shard.wire.Depart;
-import org.harbinger.index.shard.wire.Leaver;
-import org.harbinger.index.shard.wire.Registration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
@@ -17,7 +12,12 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.Depart;
+import org.harbinger.index.shard.wire.Drop;
+import org.harbinger.index.shard.wire.Freeze;
+import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.Test;
 
 class TouchedPlacesTest {
@@ -46,15 +46,19 @@ class TouchedPlacesTest {
     @Test
     void aRegistrationTouchesTheSensorsOldPlaceAndItsNew() {
         table.add(Sensor.of("s", "bike-dock", "g", 10, 179.99999), 1);
-        Registration.Builder row = Registration.newBuilder().setId("s").setLat(20).setLon(-179.99999);
+        Registration.Builder row =
+                Registration.newBuilder().setId("s").setLat(20).setLon(-179.99999);
         Leaver.Builder leaver = Leaver.newBuilder().setId("s");
         Command.Builder command = Command.newBuilder();
 
-        assertThat(registers(command.setPlace(Place.newBuilder().addRows(row)), 10, 179.99999)).isTrue();
+        assertThat(registers(command.setPlace(Place.newBuilder().addRows(row)), 10, 179.99999))
+                .isTrue();
         assertThat(registers(command, 20, -179.99999)).isTrue();
         assertThat(registers(command, 15, 180)).isFalse();
-        assertThat(registers(command.setFreeze(Freeze.newBuilder().addRows(leaver)), 10, 179.99999)).isTrue();
-        assertThat(registers(command.setDepart(Depart.newBuilder().addRows(leaver)), 10, 179.99999)).isTrue();
+        assertThat(registers(command.setFreeze(Freeze.newBuilder().addRows(leaver)), 10, 179.99999))
+                .isTrue();
+        assertThat(registers(command.setDepart(Depart.newBuilder().addRows(leaver)), 10, 179.99999))
+                .isTrue();
         assertThat(registers(command, 20, -179.99999)).isFalse();
     }
 
@@ -73,8 +77,7 @@ class TouchedPlacesTest {
     @Test
     void anyOtherCommandTouchesEverything() {
         Command.Builder command = Command.newBuilder();
-        assertThat(TouchedPlaces.keys(
-                        table, command.setDrop(Drop.newBuilder()).build()))
+        assertThat(TouchedPlaces.keys(table, command.setDrop(Drop.newBuilder()).build()))
                 .isNull();
         Contacts.Builder unknown =
                 Contacts.newBuilder().addCloses(Close.newBuilder().setId("unknown"));
