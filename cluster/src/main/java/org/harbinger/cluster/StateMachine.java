@@ -16,7 +16,7 @@ public interface StateMachine {
 
     /**
      * Names what a logged command may change, for {@link Group#readNow}; null for everything. The commands between the
-     * last one applied and this one all have keys.
+     * last one applied and this one all have keys, and it is asked again once any of them has been applied.
      */
     default long @Nullable [] keys(ByteString command) {
         return null;

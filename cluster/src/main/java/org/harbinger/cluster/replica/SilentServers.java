@@ -25,10 +25,13 @@ final class SilentServers {
     private final Map<String, Silence> silences = new HashMap<>();
     private long listenedNanos;
     private long lookedAtNanos;
+    private volatile long heardAtNanos;
+    private volatile boolean all;
 
     SilentServers(Clock clock) {
         this.clock = clock;
         this.lookedAtNanos = clock.monotonicNanos();
+        this.heardAtNanos = lookedAtNanos;
     }
 
     void asked(String server) {
@@ -42,12 +45,28 @@ final class SilentServers {
 
     void heard(String server) {
         silences.remove(server);
+        heardSomebody();
+    }
+
+    /** Thread-safe. */
+    void heardSomebody() {
+        heardAtNanos = clock.monotonicNanos();
+        all = false;
+    }
+
+    /** Whether one has been found silent, and no other has been heard for as long. Thread-safe. */
+    boolean areAll() {
+        return all;
     }
 
     boolean contains(String server) {
         look();
         Silence silence = silences.get(server);
-        return silence != null && listenedNanos - silence.sinceListenedNanos >= PATIENCE_NANOS;
+        boolean silent = silence != null && listenedNanos - silence.sinceListenedNanos >= PATIENCE_NANOS;
+        if (silent && lookedAtNanos - heardAtNanos >= PATIENCE_NANOS) {
+            all = true;
+        }
+        return silent;
     }
 
     private void look() {

@@ -134,6 +134,18 @@ class LeaderlessReadsTest {
                 .isFalse();
     }
 
+    @Test
+    void itFailsItsHealthCheckFromThenUntilTheCutEnds() {
+        cutLeaderOffOnce(() -> true);
+        cluster.sim.runFor(Duration.ofMillis(300));
+        cluster.search(leader, TestCluster.nearby());
+        assertThat(cluster.running()).filteredOn(server -> cluster.node(server).isCutOff()).containsExactly(leader);
+
+        cluster.sim.network().heal();
+        cluster.runSeconds(1);
+        assertThat(cluster.node(leader).isCutOff()).isFalse();
+    }
+
     private void cutLeaderOffOnce(BooleanSupplier condition) {
         assertThat(cluster.sim.runUntil(condition, Duration.ofSeconds(5))).isTrue();
         cluster.sim.network().isolate(cluster.machine(leader));
