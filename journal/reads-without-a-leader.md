@@ -51,3 +51,26 @@ A replica that nobody had read had no keys for its unapplied entries until its n
 A read changes no state, so it needs no steps in the model. Each stale log collects the servers that were at any moment willing to answer for it. That covers answers that are not simultaneous, which is where [the gate's model had gone wrong](five-voters.md), for only a few times as many states.
 
 The first version reported a violation during a change of members. The fault was the observer's. It called a log stale as soon as it lacked any commit, and so counted an answer from before the second commit toward a read that had begun after it. The read now follows one chosen entry.
+
+Fifteen configurations of three to five servers were then searched to the end with no error, the largest with 9.5 million states. They cover growth, shrinking, swaps, three terms, old disks and two wiped disks. Each of the nine planted bugs breaks the assertion.
+
+## Can the tests of the real code fail?
+
+`ReplicationBurn` now also reads by quorum. Each bug was planted alone, on 75 runs of three voters, five voters, and groups that grow and shrink. None fails without a bug.
+
+| Planted bug | Seeds with a stale read, by reading server |
+|---|--:|
+| Only the terms of two logs are compared | 71 |
+| An answer to an earlier round counts | 70 |
+| Unapplied entries are ignored | 62 |
+| Any two voters are a quorum | 36 |
+| A voter behind its gate answers | 3 |
+
+`LeaderlessReadsTest` cuts the leader off in the instant after a commit. It fails on three, four and five servers if the reading in doubt is shown, or if a registration in doubt is ignored.
+
+The whole system passed burn seeds 10,004,101 to 10,004,112 and 20,004,101 to 20,004,108, on one to nine servers, with 857 faults.
+
+## Do leases still earn their place?
+
+We kept them, by argument from earlier figures and with no new measurement. They are no longer needed to stay available, and they have a price: a failed holder stops its shards' writes for 350 ms, and promises 2 and 5 rest on clocks.
+But without them every search needs a round, which [cost 28 µs and most of the p99](consistent-reads.md#leases-after-all). A quorum read is no cheaper, since it asks every voter and not one. A lease also gained a use: its holder can answer around a reading in doubt without asking anyone, even while its own loop is stalled.

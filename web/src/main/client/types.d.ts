@@ -164,7 +164,7 @@ export interface Overview {
 
 export interface Options {
   apiKey?: string;
-  /** How long past `wait_ms` a server may be silent before another is asked too. 500 by default. */
+  /** How long past `wait_ms` a server may be silent before another is asked too. Measured by default. */
   patienceMs?: number;
   /** How long past `wait_ms` a request may take in all. 5000 by default. */
   timeoutMs?: number;
