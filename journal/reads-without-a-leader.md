@@ -46,6 +46,10 @@ The price is that a server which is cut off holds its first searches for 750 ms,
 `FailoverTest.shouldMakeOnlyTheFirstQueriesWaitForAPausedLeader` required some incomplete answers. It now requires that every answer is whole and takes under 20 ms, on three, four and five servers. That found two faults in the first version.
 A replica that nobody had read had no keys for its unapplied entries until its next tick, 189 ms later. And a search that met the new leader's first entry slept 20 ms before it looked again.
 
+## When the leader is late
+
+The first version asked a quorum after a fixed 5 ms. An independent check found that a healthy cluster with a longer round trip then hid readings: in 0.6% of listings at 8 ms, and 3% at 30 ms. The wait is now 5 ms plus twice the replica's usual round.
+
 ## The model
 
 A read changes no state, so it needs no steps in the model. Each stale log collects the servers that were at any moment willing to answer for it. That covers answers that are not simultaneous, which is where [the gate's model had gone wrong](five-voters.md), for only a few times as many states.

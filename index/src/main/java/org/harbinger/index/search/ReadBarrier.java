@@ -20,7 +20,7 @@ abstract class ReadBarrier {
     /** The longest that a read waits while a quorum still answers. An election takes much less. */
     static final long PATIENCE_MILLIS = 3_500;
 
-    /** A leader on the same network confirms nearly every read in less. */
+    /** A leader is late after twice its usual time, and this much. */
     private static final long LEADER_LATE_NANOS = 5_000_000;
 
     private static final long LONGEST_RETRY_NANOS = 40_000_000;
@@ -83,7 +83,7 @@ abstract class ReadBarrier {
         deadline = mayWait
                 ? loop.schedule(waitNanos, () -> endWait(Math.max(LONGEST_RETRY_NANOS, patienceNanos - waitNanos)))
                 : loop.schedule(patienceNanos, this::giveUp);
-        quorumTimer = loop.schedule(LEADER_LATE_NANOS, this::askQuorum);
+        quorumTimer = loop.schedule(2 * group.usualRoundNanos() + LEADER_LATE_NANOS, this::askQuorum);
         askLeader();
     }
 

@@ -3,8 +3,10 @@ package org.harbinger.index.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
@@ -15,6 +17,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +61,27 @@ class LeaderlessReadsTest {
             assertThat(answer.rows().label(0)).isEqualTo(Label.UNCHECKED);
             assertThat(answer.rows().seq(0)).isZero();
         }
+    }
+
+    @Test
+    void aLeaderThatIsOnlyFarAwayIsWaitedFor() {
+        Sensor sensor = sensors.getFirst();
+        cluster.demand(sensor);
+        cluster.sim
+                .network()
+                .setConditions(new NetworkConditions(Duration.ofMillis(15), Duration.ZERO, 0, 0, 0, Duration.ZERO));
+        List<CompletableFuture<Answer>> searches = new ArrayList<>();
+        for (int turn = 0; turn < 1_200; turn++) {
+            searches.add(cluster.startSearch(
+                    followers.getFirst(), turn == 1_000 ? TestCluster.verifying(sensor) : spot(sensor)));
+            cluster.sim.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(searches.stream()
+                        .map(search -> cluster.await(search).rows().seq(0))
+                        .distinct())
+                .hasSize(2)
+                .doesNotContain(0L);
     }
 
     @Test
@@ -139,7 +163,9 @@ class LeaderlessReadsTest {
         cutLeaderOffOnce(() -> true);
         cluster.sim.runFor(Duration.ofMillis(300));
         cluster.search(leader, TestCluster.nearby());
-        assertThat(cluster.running()).filteredOn(server -> cluster.node(server).isCutOff()).containsExactly(leader);
+        assertThat(cluster.running())
+                .filteredOn(server -> cluster.node(server).isCutOff())
+                .containsExactly(leader);
 
         cluster.sim.network().heal();
         cluster.runSeconds(1);

@@ -30,6 +30,7 @@ class UnconfirmedReadsTest {
     private final CompletableFuture<ReadPoint> stalledRound = new CompletableFuture<>();
     private final Group group = standIn(Group.class, (_, method, _) -> switch (method.getName()) {
         case "confirmRead", "readByQuorum" -> stalledRound;
+        case "usualRoundNanos" -> 0L;
         case "equals", "isSound" -> true;
         default -> null;
     });
