@@ -105,7 +105,7 @@ What is next, in order of size:
 
 ## A design for the tiles
 
-*Untried.* A tile is 32 neighbouring slots in `CellIndex` order. It takes the place of `TileFacts.read` and `RowReader.addTo`, which are
+*This was the plan, and [tiles](tiles.md) says what was built.* A tile is 32 neighbouring slots in `CellIndex` order. It takes the place of `TileFacts.read` and `RowReader.addTo`, which are
 the only code that reads a row for an answer.
 
 - **What it holds:** each row's line, the time of its evidence, and its text in three runs (the id; the place; the reading). The label, probability,
