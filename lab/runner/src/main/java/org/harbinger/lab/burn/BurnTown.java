@@ -100,6 +100,12 @@ final class BurnTown {
                 .traffic());
     }
 
+    /** The same town, where each query that needs no verified match is about a later time. Herds stay about now. */
+    static Scenario withLaterTimes(Scenario town) {
+        String later = SCENARIO.replaceAll("(- \\{share(?!.*confidence).*)}", "$1, in_s: [0, 10, 720, 3600]}");
+        return town.withTraffic(Scenario.parse(later, "the later times").traffic());
+    }
+
     /** A run in which every answer is checked, and a group takes a snapshot after about {@code tailBytes} of log. */
     static Replay replay(Scenario scenario, int servers, int tailBytes) {
         World world = World.of(scenario, TRACES);

@@ -28,6 +28,9 @@ final class Workload {
     /** Apps also ask about polygons and routes in the seeds of these millions. */
     private static final List<Long> SHAPE_MILLIONS = List.of(18L, 28L);
 
+    /** Apps also ask about later times in the seeds of these millions. */
+    private static final List<Long> LATER_MILLIONS = List.of(16L, 26L);
+
     private Workload() {}
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
@@ -67,6 +70,9 @@ final class Workload {
                 seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
         if (SHAPE_MILLIONS.contains(seed / 1_000_000)) {
             return BurnTown.withShapes(played);
+        }
+        if (LATER_MILLIONS.contains(seed / 1_000_000)) {
+            return BurnTown.withLaterTimes(played);
         }
         return UPLINK_MILLIONS.contains(seed / 1_000_000)
                 ? played.withUplinks(new Scenario.UplinkSpec(0.5, Plan.logUniform(random, 5_000, 300_000)))

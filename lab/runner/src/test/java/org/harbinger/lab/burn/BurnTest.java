@@ -38,6 +38,14 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWhoseAppsAskAboutLaterTimesPasses() {
+        Burn.Result result = Burn.run(16_000_000, _ -> {});
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.report().score().arrivals()).hasSize(8);
+    }
+
+    @Test
     void aWideSeedThatLosesSeveralServersAtOncePasses() {
         List<String> trace = new ArrayList<>();
 
