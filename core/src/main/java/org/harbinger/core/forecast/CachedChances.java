@@ -57,6 +57,7 @@ final class CachedChances {
 
     /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */
     void test(Desk desk, int slot, double value, long timeMillis) {
+        chances.testTrial(slot, value, timeMillis);
         double[] edges = asked.all().clone();
         int count = 0;
         for (double edge : edges) {
@@ -69,8 +70,9 @@ final class CachedChances {
         }
     }
 
-    /** Call it now and then, on the writer's thread. */
+    /** The writer's upkeep between readings. Hold no lock. */
     void tidy(long nowMillis) {
+        chances.tryLaterTimes(nowMillis, asked.all());
         present.tidy(nowMillis);
         ahead.tidy(nowMillis);
     }

@@ -16,7 +16,7 @@ import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
  * journal/later-times.md.
  */
 final class LeadCalibrator {
-    private static final long TRIAL_EVERY_MILLIS = Long.getLong("every", 2_000);
+    private static final long TRIAL_EVERY_MILLIS = 2_000;
     private static final int MOST_TRIALS = 2_048;
     private static final long LEAST_LEAD_MILLIS = Profile.HOUR_MILLIS / 6;
     /** A trial has its chance at each multiple of this, since the reading that tests it may come well after it is due. */
@@ -25,17 +25,18 @@ final class LeadCalibrator {
     private static final int STEPS = 6;
 
     private static final int TERMS = 3;
-    private static final float V = Float.parseFloat(System.getProperty("v", "0.1"));
-    private static final float[][] PRIOR = {{V, 0, 0}, {0, V, 0}, {0, 0, V}};
+    private static final float[][] PRIOR = {{0.1f, 0, 0}, {0, 0.1f, 0}, {0, 0, 0.1f}};
+    /** With a memory of half a day it chased the weather, which had turned by the time that a trial showed it. */
+    private static final long MEMORY_MILLIS = 8 * Profile.DAY_MILLIS;
     /** Small risks come true in bursts, so a lull says little. An hour ahead their log odds are always raised by this much. */
-    private static final float LEAST_TAIL_SHIFT = Float.parseFloat(System.getProperty("t", "0.6"));
+    private static final float LEAST_TAIL_SHIFT = 0.6f;
     /** Up to this, the corrected log odds still rise with the stated ones. */
     private static final float LARGEST_SHIFT = 1.5f;
 
     private record Trial(long madeMillis, long dueMillis, double edge, float[] chances) {}
 
     private final Int2ObjectLinkedOpenHashMap<Trial> trials = new Int2ObjectLinkedOpenHashMap<>();
-    private final LogOddsFilter filter = new LogOddsFilter(PRIOR, Long.getLong("h", 12) * Profile.HOUR_MILLIS);
+    private final LogOddsFilter filter = new LogOddsFilter(PRIOR, MEMORY_MILLIS);
     private long triedMillis;
     private volatile float[] shifts = {0, 0, LEAST_TAIL_SHIFT};
 
@@ -58,7 +59,6 @@ final class LeadCalibrator {
 
     private static float share(int term, float logOdds, long leadMillis) {
         float ofLead = Math.min(1, (float) leadMillis / Profile.HOUR_MILLIS);
-        if (Boolean.getBoolean("root")) ofLead = Maths.sqrt(ofLead);
         float middle = Maths.limit(logOdds, 2);
         return ofLead
                 * switch (term) {
@@ -89,7 +89,8 @@ final class LeadCalibrator {
         for (int step = 0; step <= STEPS; step++) {
             chances[step] = chanceAfter.get(step * STEP_MILLIS);
         }
-        long leadMillis = LEAST_LEAD_MILLIS + Math.floorMod(HashCommon.murmurHash3(nowMillis), Profile.HOUR_MILLIS - LEAST_LEAD_MILLIS);
+        long leadMillis = LEAST_LEAD_MILLIS
+                + Math.floorMod(HashCommon.murmurHash3(nowMillis), Profile.HOUR_MILLIS - LEAST_LEAD_MILLIS);
         trials.putAndMoveToLast(slot, new Trial(nowMillis, nowMillis + leadMillis, edge, chances));
         if (trials.size() > MOST_TRIALS) {
             trials.removeFirst();

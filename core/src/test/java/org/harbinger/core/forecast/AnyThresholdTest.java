@@ -50,6 +50,9 @@ class AnyThresholdTest {
                 long atMillis = town.now + (later ? (2 * MINUTE) << random.nextInt(6) : 0);
                 float lookedUp = lookUp(town, slot, range, atMillis);
                 float inFull = town.forecaster.probability(slot, range, atMillis);
+                if (family == Family.CONTINUOUS) {
+                    inFull = Chances.doubted(new LeadCalibrator().correct(inFull, atMillis - town.now));
+                }
                 worst = Math.max(worst, Math.abs(lookedUp - inFull));
                 if (Math.min(inFull, 1 - inFull) < 0.01) {
                     smallRisks += Math.min(lookedUp, 1 - lookedUp);
