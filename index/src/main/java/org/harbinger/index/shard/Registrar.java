@@ -155,7 +155,11 @@ final class Registrar {
             if (!sameGateway) {
                 table.setFlag(slot, SensorTable.UNARMABLE, false);
             }
+            boolean sameCapacity = table.capacity(slot) == sensor.capacity();
             table.update(slot, sensor, row.getVersion());
+            if (!sameCapacity) {
+                state.contents.forecaster().forgetChances(slot);
+            }
             state.forgetImpossibleReading(slot);
             state.followGateway(slot);
             table.setFlag(slot, SensorTable.FROZEN, false);
