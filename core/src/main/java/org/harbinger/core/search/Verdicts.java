@@ -2,6 +2,7 @@ package org.harbinger.core.search;
 
 import static org.harbinger.core.search.SensorTile.has;
 
+import java.util.function.IntPredicate;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reading;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lays a query and the time over a scope's tiles and forecasts, to give each sensor its age and its label. Every mode's labels come
- * from here. A <em>verdict</em> is a label's ordinal, with {@link #FRESH} and {@link #TRUSTED} above it.
+ * from here. A <em>verdict</em> is a label's ordinal, with the flags from {@link #FRESH} on above it.
  */
 final class Verdicts {
     static final int LABEL_MASK = 0b11;
@@ -20,6 +21,8 @@ final class Verdicts {
     static final int FRESH = 0b100;
     /** Its forecast may predict or reject it. */
     static final int TRUSTED = 0b1000;
+    /** Another replica may have shown a later reading of it. */
+    private static final int DOUBTED = 0b10000;
 
     private final Forecasts forecasts;
     private final Query query;
@@ -55,6 +58,12 @@ final class Verdicts {
         }
         for (int i = giveUsual(0); i < scope.size; i = giveUsual(i + 1)) {
             giveOne(i);
+        }
+        IntPredicate doubted = scope.doubted;
+        for (int i = 0; doubted != null && i < scope.size; i++) {
+            if (doubted.test(scope.slots[i])) {
+                scope.verdicts[i] = (byte) (DOUBTED | Label.UNCHECKED.ordinal());
+            }
         }
     }
 
@@ -178,6 +187,10 @@ final class Verdicts {
         return !onlyReadings && !has(tile.stuck | tile.silent, n);
     }
 
+    boolean isDoubted(int i) {
+        return (scope.verdicts[i] & DOUBTED) != 0;
+    }
+
     /** When a verified entry stops being so. */
     long verifiedUntilNanos(int i, Vouch time) {
         long sentTick = tiles.at(scope.positions[i]).sentTickMillis(SensorTile.indexOf(scope.positions[i]));
@@ -187,6 +200,9 @@ final class Verdicts {
 
     /** Why an entry is unchecked, as far as any replica can tell. The coordinator overrides it where the leader refused a read. */
     Reason reason(int i, Vouch time) {
+        if (isDoubted(i)) {
+            return Reason.NOT_WAITED;
+        }
         SensorTile tile = tiles.at(scope.positions[i]);
         int n = SensorTile.indexOf(scope.positions[i]);
         if (has(tile.unanswered, n)) {

@@ -5,13 +5,12 @@ import com.google.protobuf.UnsafeByteOperations;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.function.IntPredicate;
 import org.harbinger.api.Area;
-import org.harbinger.api.Label;
-import org.harbinger.api.Reason;
-import org.harbinger.api.Rows;
 import org.harbinger.cluster.QuorumRead;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.core.search.Vouch;
+import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,14 +76,8 @@ public record ReadProof(Vouch vouch, LongSet doubted) {
         return doubted.isEmpty() && vouch.termStartMillis() != NO_TERM;
     }
 
-    /** Makes the doubted sensors unchecked, and takes their readings out, so that no {@code seq} goes back. */
-    public void hideDoubted(Rows rows) {
-        for (int row = 0; !doubted.isEmpty() && row < rows.size(); row++) {
-            if (doubted.contains(TouchedPlaces.key(rows.lat(row), rows.lon(row)))) {
-                rows.setReading(row, Double.NaN, 0, 0);
-                rows.setLabel(row, Label.UNCHECKED);
-                rows.setReason(row, Reason.NOT_WAITED);
-            }
-        }
+    /** Picks the doubted among a table's slots. Null if there are none. */
+    public @Nullable IntPredicate doubtedSlots(SensorTable table) {
+        return doubted.isEmpty() ? null : slot -> doubted.contains(TouchedPlaces.key(table.lat(slot), table.lon(slot)));
     }
 }

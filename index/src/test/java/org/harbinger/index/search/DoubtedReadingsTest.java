@@ -1,0 +1,96 @@
+package org.harbinger.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Mode;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Sensor;
+import org.harbinger.cluster.Group;
+import org.harbinger.index.ShardReplicas;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.sim.NetworkConditions;
+import org.junit.jupiter.api.Test;
+
+/** What answers say of a dock while a push for it is in their replica's log, and is not yet applied there. */
+class DoubtedReadingsTest {
+    private final TestCluster cluster = new TestCluster(3, 3);
+
+    DoubtedReadingsTest() {
+        cluster.await(cluster.registry().put(new Sensor("d", TestCluster.KIND, "", 51.5, -0.12, "", 0, 0, false)));
+        cluster.settle();
+        cluster.await(push("s0", 0));
+        cluster.running().forEach(server -> cluster.search(server, TestCluster.nearby()));
+        cluster.runSeconds(1);
+    }
+
+    @Test
+    void aCountDoesNotRejectADockWhoseRefillWasAcknowledged() {
+        Answer answer = searchAfterARefillThatOnlyTheLeaderApplied(Mode.COUNT);
+
+        assertThat(answer.counts().rejected()).isZero();
+    }
+
+    @Test
+    void topListsADockWhoseRefillWasAcknowledged() {
+        Answer answer = searchAfterARefillThatOnlyTheLeaderApplied(Mode.TOP);
+
+        assertThat(TestCluster.ids(answer)).containsExactly("d");
+    }
+
+    @Test
+    void aDistantLeaderLeavesNoDockUnchecked() {
+        cluster.sim
+                .network()
+                .setConditions(
+                        new NetworkConditions(Duration.ofMillis(15), Duration.ofMillis(1), 0, 0, 0, Duration.ZERO));
+        List<CompletableFuture<Answer>> answers = new ArrayList<>();
+        for (int turn = 1; turn < 1_000; turn++) {
+            if (turn >= 400 && turn % 200 == 0) {
+                var _ = push("s0", 20);
+            }
+            answers.add(cluster.startSearch("s" + turn % 3, TestCluster.nearby()));
+            cluster.sim.runFor(Duration.ofMillis(5));
+        }
+
+        assertThat(answers.stream()
+                        .mapToInt(answer -> cluster.await(answer).counts().unchecked())
+                        .sum())
+                .isZero();
+    }
+
+    private Answer searchAfterARefillThatOnlyTheLeaderApplied(Mode mode) {
+        String leader = shard("s0").leader();
+        var acknowledged = push(leader, 20);
+        var table = ((ShardMachine) shard(leader).machine()).contents().table();
+        assertThat(cluster.sim.runUntil(() -> table.value(table.slotOf("d")) == 20, Duration.ofSeconds(5)))
+                .isTrue();
+        cluster.sim.network().isolate(cluster.machine(leader));
+        cluster.await(acknowledged);
+
+        Query query = Query.of(TestCluster.KIND, TestCluster.nearby().area(), Range.atLeast(5), mode);
+        Answer answer = cluster.search(leader.equals("s0") ? "s1" : "s0", query.withWaitMillis(0));
+        assertThat(answer.complete()).isTrue();
+        return answer;
+    }
+
+    private CompletableFuture<?> push(String server, int bikes) {
+        return cluster.node(server).registry().push(List.of(PushedReading.of("d", bikes, cluster.sim.nowMillis())), "");
+    }
+
+    private Group shard(String server) {
+        return ShardReplicas.groups(cluster, server).stream()
+                .filter(group -> group.machine() instanceof ShardMachine shard
+                        && shard.contents() != null
+                        && shard.contents().kind().name().equals(TestCluster.KIND))
+                .findFirst()
+                .orElseThrow();
+    }
+}
