@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -76,9 +77,7 @@ public final class Topology {
         Entry clusterEntry = entries.get("cluster");
         cluster = clusterEntry == null ? old.cluster : clusterEntry.getCluster();
         settings = clusterEntry == null ? old.settings : Entries.settings(cluster);
-        servers = touches(delta, ValueCase.SERVER)
-                ? index(ValueCase.SERVER, entry -> Entries.server(entry.getServer()), Server::name)
-                : old.servers;
+        servers = touches(delta, ValueCase.SERVER) ? patchServers(old.servers, delta) : old.servers;
         gateways = touches(delta, ValueCase.GATEWAY)
                 ? index(ValueCase.GATEWAY, entry -> Entries.gateway(entry.getGateway()), Gateway::id)
                 : old.gateways;
@@ -333,6 +332,23 @@ public final class Topology {
                 .sorted(Comparator.comparing(keyOf))
                 .forEach(value -> index.put(keyOf.apply(value), value));
         return Collections.unmodifiableMap(index);
+    }
+
+    /** A large cluster's log has an entry for each server that joined, and a restart replays them all. */
+    private Map<String, Server> patchServers(Map<String, Server> old, Delta delta) {
+        Map<String, Entry> changed = new HashMap<>();
+        delta.getEntriesList().stream()
+                .filter(Entry::hasServer)
+                .forEach(entry -> changed.put(entry.getServer().getName(), entries.get(Entries.keyOf(entry))));
+        Map<String, Server> patched = LinkedHashMap.newLinkedHashMap(old.size() + changed.size());
+        Stream.concat(
+                        old.values().stream().filter(server -> !changed.containsKey(server.name())),
+                        changed.values().stream()
+                                .filter(entry -> !entry.getDeleted())
+                                .map(entry -> Entries.server(entry.getServer())))
+                .sorted(Comparator.comparing(Server::name))
+                .forEach(server -> patched.put(server.name(), server));
+        return Collections.unmodifiableMap(patched);
     }
 
     private static SortedMap<Long, GroupEntry> patchGroups(SortedMap<Long, GroupEntry> old, Map<Long, Entry> changed) {
