@@ -41,7 +41,7 @@ paths:
         Give at least one bound. With no area the search looks everywhere. An unknown parameter is refused.
         `top` lists the sensors that are verified or more likely to match than not, the nearest first, or the likeliest if there is no circle.
         If those are fewer than `limit`, the unchecked sensors whose evidence is too old or missing follow them, even if they are nearer.
-        A server that does not hold the sensors at a circle's centre lists the URLs of those that do in `Harbinger-Holders`, separated by spaces.
+        A server that does not hold the sensors at a circle's centre lists the URLs of those that do in `Harbinger-Holders`, separated by spaces. One that holds them does so now and then.
         With no area it names the holders of the kind's first shard, where such queries share their work.
       security: [{}, {key: []}, {operator: []}]
       responses:
