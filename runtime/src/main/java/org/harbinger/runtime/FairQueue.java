@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold}.
+ * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold} and {@link #isBackedUp}.
  *
  * <p>Each app has a line for its small jobs and one for its large. The line that has used least of the loop's time goes
  * next (Goyal, Vin and Cheng, "Start-time fair queueing", 1996), in short turns between which the loop reads its
@@ -36,6 +36,11 @@ public final class FairQueue {
 
     /** A line whose first step has waited less is not standing. */
     private static final long SHORT_WAIT_NANOS = 20_000_000;
+
+    /** Most of what the slowest 1% of searches may take. */
+    private static final long BACKED_UP_WAIT_NANOS = 8_000_000;
+
+    private static final long BACKED_UP_MEMORY_NANOS = 100_000_000;
 
     /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
     private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
@@ -113,6 +118,7 @@ public final class FairQueue {
     private long waitingFromNanos;
 
     private long networkFullNanos;
+    private volatile long backedUpUntilNanos;
     private boolean turnDue;
     private boolean inStep;
 
@@ -122,6 +128,7 @@ public final class FairQueue {
         this.clock = clock;
         this.uplink = uplink;
         this.budget = budget;
+        this.backedUpUntilNanos = clock.monotonicNanos();
         this.networkFullNanos = clock.monotonicNanos() - NETWORK_BOUND_NANOS;
     }
 
@@ -149,6 +156,11 @@ public final class FairQueue {
     /** Whether even a small job would be refused, so that a request need not be read any further. It counts as refused. */
     public boolean turnsAway(String app) {
         return !lineOf(app, false).hasRoom(1, clock.monotonicNanos());
+    }
+
+    /** Whether a recent turn left work that had waited for long, so that other work should give way. Thread-safe. */
+    public boolean isBackedUp() {
+        return backedUpUntilNanos - clock.monotonicNanos() > 0;
     }
 
     /** Whether the caller runs inside a step, and so has had its turn. */
@@ -209,6 +221,9 @@ public final class FairQueue {
         }
         turnEndedNanos = waiting.isEmpty() ? 0 : nowNanos;
         waitingFromNanos = nowNanos;
+        if (!waiting.isEmpty() && waiting.getFirst().waitNanos(nowNanos) > BACKED_UP_WAIT_NANOS) {
+            backedUpUntilNanos = nowNanos + BACKED_UP_MEMORY_NANOS;
+        }
         return networkFull;
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
@@ -63,10 +64,19 @@ public final class Directory implements Registry {
     private final PushWriter pushes;
     private final Reconciler reconciler;
     private final MapWriter mapWriter;
+    private final BulkPacer pacer;
 
     /** Starts serving the directory's reads, and finishing the intents that others abandon. */
-    public Directory(Host host, ServerClock clock, Rpc rpc, Replicas replicas, MapCache map, ShardCalls shards) {
+    public Directory(
+            Host host,
+            ServerClock clock,
+            Rpc rpc,
+            Replicas replicas,
+            MapCache map,
+            ShardCalls shards,
+            BooleanSupplier queriesQueue) {
         this.host = host;
+        this.pacer = new BulkPacer(host, queriesQueue);
         this.versions = rpc.versions();
         this.clock = clock;
         this.map = map;
@@ -252,7 +262,7 @@ public final class Directory implements Registry {
                             }
                             BulkRows<BackedUp> bulk =
                                     new BulkRows<>(rows, row -> row.sensor().id(), row -> check(row, topology));
-                            return Futures.inSlices(
+                            return pacer.inSlices(
                                             bulk.accepted().stream()
                                                     .map(row -> row.asOf(kindOf(row, topology)))
                                                     .toList(),
@@ -358,7 +368,7 @@ public final class Directory implements Registry {
                         topology -> {
                             BulkRows<SensorWrite> bulk =
                                     new BulkRows<>(rows, SensorWrite::id, sensor -> check(sensor, topology));
-                            return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, patience))
+                            return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, patience))
                                     .thenApply(saved -> report.apply(bulk, saved));
                         },
                         host.background()));
@@ -373,7 +383,7 @@ public final class Directory implements Registry {
                         requireSize(upload.model(), MAX_MODEL_BYTES);
                         Forecaster.validateModelDate(upload.model().toByteArray(), nowMillis);
                     });
-                    return Futures.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
+                    return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
                             .thenApply(done -> report.apply(bulk, done));
                 }));
     }
