@@ -36,3 +36,23 @@ It also has the Java client's [pacing](collapse.md), which was tested on a virtu
 ## Behind a proxy
 
 A plain request has no second chance. One that is on a paused server waits for it, and one on a server that is cut off gets an incomplete answer. That server took up to 8 s to fail `/readyz`, and now fails it as soon as its reads find it cut off, after about a second.
+
+## What apps saw
+
+`lab/failover` ran `peak-faults` at its 20,000 queries a second, on three servers of four cores of an otherwise idle 32-core machine. The city was cut to 400,000 sensors at the same density, and the events were closer together: 1, 11, 23, 40 and 57 s.
+The build was 05fe181d, with reads without a leader and this hedging, but without the quicker `/readyz` and the [changes for bulk loads](bulk-loads-and-queries.md). The JavaScript client and HAProxy each carried 300 more searches a second. No promise was broken.
+
+| No-wait p99 and slowest over 10 s, ms | Java | JavaScript | Plain HTTP behind HAProxy |
+|---|---|---|---|
+| Kill | 12; 37 | 13; 34 | 13; 42, and 1 failed |
+| Cut | 17; 49 | 13; 24 | 16; 874, and 377 incomplete |
+| Pause | **125**; 444 | **127**; 209 | **130**; 6,358, and 2 incomplete |
+| Split | Not taken | 14; 64 | 15; 153 |
+| Bulk load | Not taken | **216**; 269 | **238**; 339 |
+
+Through our clients no search failed or was incomplete in those windows. The cold servers refused about 117,000 searches in the warm-up.
+
+This is one run. The runs of the earlier build, and those on five servers, overran the time that we had allowed them and gave no figures. The last figures for the earlier design are a p99 of 360 to 824 ms with up to 49,000 searches not whole, in the whole city.
+
+One search took over 100 ms at the split, and none at the cut or the kill. All the others came between 11 and 34 s. The load ran from 11 to 21 s, and its stalls were still going on at 22.5 s, before the pause began.
+Further ones came at 25 s, and from 29.5 to 31 s, just after the paused server woke. We take the pause's figure to be mostly the load's aftermath, in which every shard is rebuilt, on two servers in place of three. That is inferred from the times, and was not traced.

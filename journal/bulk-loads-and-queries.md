@@ -1,0 +1,41 @@
+# Keeping a bulk load out of the way of queries
+
+## The problem
+
+Once [failures no longer stalled searches](hedging.md#what-apps-saw), a bulk load was the worst event of `peak-faults`. Registering 100,000 sensors in 10 s, beside 20,000 queries a second, took the no-wait p99 to over 200 ms. The target is 20.
+We blamed the leases, since any unapplied registration voided its whole shard's. But a single server, which needs no rounds, stalled as badly. Its profile during the load showed three more causes:
+
+- Searches measured up to a sixteenth of each shard one by one, because new sensors joined the index only in such batches. That went from 2% to 9% of the query threads' samples.
+- The load's own work raised all samples by 45%.
+- Making forecasts went from about 13% to 24% of the query threads' samples, and stayed there while the grown shards were rebuilt. New sensors and rebuilt shards have no cached forecasts.
+
+## What was built
+
+| Change | What it gained |
+|---|---|
+| A registration, move or removal touches only the sensor's old and new place. A model touches its sensor, and sealing a range touches nothing. | In `LeaderlessReadsTest`, a search away from a registration in doubt takes under 20 ms, where it waited for the election. It was not timed under load. |
+| New sensors go into a second, small index at once, so at most 64 are scanned. | The scan went from 9% of the query threads' samples to under 1%. |
+| `BulkPacer` begins no slice of 100 rows or more while a query has lately queued for 8 ms. A call waits 10 s at most. | See below. |
+
+Keys by place needed two more rules. An unapplied entry's keys are made again whenever another is applied, since that may have moved its sensor. And a later page of a listing must not use a lease while its replica lacks a change that the first page had seen, or the cursor would seem to have expired.
+
+## Does pacing help?
+
+One server on three cores, with 200,000 sensors and 2,000 queries a second through the Java client, on a busy machine. There was one run each, and both had the first two changes.
+
+| No-wait p99, ms | Without pacing | With |
+|---|--:|--:|
+| The 10 s after four calls of 10,000 sensors at once, as an import sends them | 1,065 | 184 |
+| 50,000 sensors spread over 10 s | 55 | 50 |
+| All 50 s | 638 | 132 |
+| Searches that failed | 2,177 | 0 |
+
+**It does not help a server that is saturated anyway, by a load that does not wait for its replies.** With 400,000 sensors, 4,000 queries a second and 100,000 registrations in 10 s, the p99 of those 10 s fell from 1,149 to 154 ms with all three changes.
+But the held calls then reached their limits together, the stall came 10 s later, and 23,379 searches failed in place of 17,431. So judge a load by the seconds after it as well.
+
+## What is left
+
+- The target of 20 ms is missed by far in these small runs. Three servers at 20,000 queries a second were not timed again after these changes.
+- Nor was the time to load two million sensors beside queries, which pacing can only lengthen.
+- The pacer sees only its own server's queries, though a slice also costs the other replicas.
+- The next things to try are carrying cached forecasts over when a shard is rebuilt, and making a new sensor's first forecast in the background.
