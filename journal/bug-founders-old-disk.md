@@ -22,6 +22,8 @@ record that the cluster has grown. And a server could stop serving when a member
 Anyone who is heard becomes a witness, and tells it that its membership is out of date. A cluster of one pays for that with 3 s at each restart.
 `LoneStartTest` covers three and five servers, stops of 0 to 40 s, and a power cut of all. The first case of `FoundersOldDiskTest` now passes.
 
-**Still open.** If no other server is running and reachable in those 3 s, the founder goes on alone, and stays a second cluster. Its files and messages are then those of a real cluster of one.
+**Still open.** If no other server is running and reachable in those 3 s, the founder goes on alone. Its files and messages are then those of a real cluster of one.
+It stops as soon as it hears from a server that holds the map and that its own map has never had (`LoneStart`). It then sets its folder aside and joins empty, so what it acknowledged meanwhile is only in its `written-off-*` files.
+Halting would not do, since a restart would bring its diverged logs into the real groups.
 Waiting for silent seeds would help a founder that has some, but would bring back [the lone server that waits for an unused seed](bug-unused-seeds-strand-the-map.md). The second case of `FoundersOldDiskTest` is expected to fail.
 To avoid it, delete copies of the folder from before the cluster grew.

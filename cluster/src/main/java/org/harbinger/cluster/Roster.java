@@ -44,6 +44,9 @@ public interface Roster {
     /** Sets how long the holder of a name must be silent before a folder at another address may have it. */
     void setPatience(Function<String, Duration> byServer);
 
+    /** Begins to set this folder aside, as if a recovery had written it off. */
+    void setAside();
+
     /** Sets what else is to be forgotten when this folder is set aside, after its replicas. */
     void onSetAside(Supplier<CompletableFuture<Void>> forget);
 }

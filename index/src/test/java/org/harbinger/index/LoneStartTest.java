@@ -14,17 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A cluster grew from one server, which has no seeds. That server returns on a copy of its disk from when it was alone. */
 class LoneStartTest {
     private final TestCluster cluster = new TestCluster(3, 1);
+    private SimDisk.Image whenAlone;
+    private List<Sensor> sensors;
 
     @ParameterizedTest(name = "{0} servers, a stop of {1} s, of all: {2}")
     @CsvSource({"3,0,false", "3,10,false", "3,40,false", "5,10,false", "5,40,false", "3,40,true", "5,40,true"})
     void shouldRejoinItsClusterAndNeverLeadASecondOne(int servers, int stopSeconds, boolean allStop) {
-        cluster.register(20);
-        cluster.runSeconds(1);
-        SimDisk.Image whenAlone = cluster.machine("s0").disk().copy();
-        IntStream.range(1, servers).forEach(n -> cluster.start("s" + n));
-        cluster.runSeconds(60);
-        cluster.settle();
-        List<Sensor> sensors = cluster.register(21);
+        growTo(servers);
         List<String> stopped = allStop ? cluster.running() : List.of("s0");
         stopped.forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s0").disk().restore(whenAlone);
@@ -41,5 +37,33 @@ class LoneStartTest {
         }
         cluster.settle();
         cluster.assertHolds(sensors);
+    }
+
+    @ParameterizedTest(name = "{0} servers, which had run {1} s without it")
+    @CsvSource({"3,0", "3,40", "5,0", "5,40"})
+    void shouldGiveUpItsOwnHistoryWhenTheOthersTurnUpLater(int servers, int seconds) {
+        growTo(servers);
+        cluster.machine("s0").losePower();
+        cluster.runSeconds(seconds);
+        List<String> others = cluster.running();
+        others.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s0").disk().restore(whenAlone);
+        MapWaits.startAfter(cluster, List.of("s0"), 0);
+        cluster.await(cluster.registry().delete("d0"));
+
+        MapWaits.startAfter(cluster, others, 0);
+
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    private void growTo(int servers) {
+        cluster.register(20);
+        cluster.runSeconds(1);
+        whenAlone = cluster.machine("s0").disk().copy();
+        IntStream.range(1, servers).forEach(n -> cluster.start("s" + n));
+        cluster.runSeconds(60);
+        cluster.settle();
+        sensors = cluster.register(21);
     }
 }

@@ -290,6 +290,11 @@ public final class Doorkeeper implements Roster {
     }
 
     @Override
+    public void setAside() {
+        epochs.setAsideFor(identity.epoch());
+    }
+
+    @Override
     public void onSetAside(Supplier<CompletableFuture<Void>> step) {
         forget = step;
     }

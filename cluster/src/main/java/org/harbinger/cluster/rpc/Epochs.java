@@ -72,8 +72,14 @@ final class Epochs {
 
     private synchronized void begin(long epoch) {
         if (!settingAside && epoch > identity.epoch()) {
-            settingAside = true;
             LOG.warn("A forced recovery has written {} off, so it joins again as an empty server", self);
+            setAsideFor(epoch);
+        }
+    }
+
+    synchronized void setAsideFor(long epoch) {
+        if (!settingAside) {
+            settingAside = true;
             loop.execute(() -> trySettingAside(epoch));
         }
     }

@@ -54,7 +54,7 @@ final class RecoveryReport {
     /** For a command that found nothing to do. */
     static List<String> needless(Repairs repairs) {
         List<String> lines = forced(repairs.getRecovery(), true);
-        lines.add("No group is stuck, and no recovery is unfinished, so nothing was done.");
+        lines.add("No group is stuck, and no recovery is unfinished, so nothing was forced.");
         return lines;
     }
 

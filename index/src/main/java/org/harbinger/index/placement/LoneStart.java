@@ -1,0 +1,94 @@
+package org.harbinger.index.placement;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.cluster.Cluster;
+import org.harbinger.cluster.Roster;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.map.MapCache;
+import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.map.Topology;
+import org.harbinger.index.map.wire.Watch;
+import org.harbinger.index.map.wire.WatchReply;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Guards a server whose folder knows of no other server, since that may be a copy from before the cluster grew. It has nobody to
+ * ask, so it first gives the others time to call, and its seeds time to answer. If they turn up only after it has gone on
+ * alone, it sets its folder aside and joins them empty. Thread-safe.
+ */
+public final class LoneStart {
+    private static final Logger LOG = LoggerFactory.getLogger(LoneStart.class);
+    private static final long LOOK_NANOS = 200_000_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** Asks for no changes, since another history's must not get into this server's copy of the map. */
+    private static final Watch QUESTION =
+            Watch.newBuilder().setVersion(Long.MAX_VALUE).build();
+
+    private final Rpc rpc;
+    private final Roster roster;
+    private final MapCache map;
+    private @Nullable CompletableFuture<Void> listened;
+
+    public LoneStart(Cluster cluster, MapCache map) {
+        this.rpc = cluster.rpc();
+        this.roster = cluster.roster();
+        this.map = map;
+    }
+
+    /** Completes once the map's witnesses may be named, which is at once unless this server started alone. */
+    synchronized CompletableFuture<Void> listen() {
+        if (listened == null) {
+            listened = isAlone()
+                    ? Futures.after(map.loop(), MapWatch.LISTEN_NANOS).thenRun(this::lookLater)
+                    : Futures.done();
+        }
+        return listened;
+    }
+
+    private void lookLater() {
+        map.loop().schedule(LOOK_NANOS, () -> {
+            if (isAlone()) {
+                Futures.each(
+                                rpc.addresses().keySet().stream()
+                                        .filter(this::isStranger)
+                                        .toList(),
+                                this::question)
+                        .whenComplete((_, _) -> lookLater());
+            }
+        });
+    }
+
+    /** A server is entered in the map before it is given a replica of it. So a stranger that has one is of another history. */
+    private CompletableFuture<Void> question(String stranger) {
+        return rpc.call(stranger, Service.WATCH_MAP.number(), QUESTION.toByteString(), TIMEOUT)
+                .thenApply(reply -> Futures.parse(WatchReply.parser(), reply))
+                .thenAccept(reply -> {
+                    // One of an earlier epoch belongs to a cluster that a forced recovery has left behind.
+                    if (reply.getMapVotersCount() > 0
+                            && reply.getEpoch() >= roster.epoch()
+                            && isAlone()
+                            && isStranger(stranger)) {
+                        LOG.error(
+                                "This data folder is a copy from before {} joined the cluster. It is set aside, with any writes"
+                                        + " that it has taken since this start, and the server joins again empty.",
+                                stranger);
+                        roster.setAside();
+                    }
+                });
+    }
+
+    private boolean isAlone() {
+        return map.topology().servers().size() == 1;
+    }
+
+    private boolean isStranger(String server) {
+        Topology known = map.topology();
+        return known.server(server) == null && known.removedServer(server) == null;
+    }
+}
