@@ -12,4 +12,4 @@ A wiped server whose seeds are all gone needs the operator too, for [another rea
 
 **To avoid it,** remove dead servers.
 
-**Outcome.** [Control seats](control-seats.md) closed it from four servers on, which `ControlSeatsTest` checks. It stays open where fewer than three of the map's voters are left with their data, as on three servers.
+**Outcome.** [Control seats](control-seats.md) closed it from four servers on, which `ControlSeatsTest` checks. It stays open on three servers.

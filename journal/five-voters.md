@@ -113,6 +113,6 @@ The waits were not traced one by one. They are the steps after a power cut, or n
 
 ## What is left
 
-- After a reboot of all its servers, the map waits for every server that has held it. With five voters that is more servers than before, and on five it is all of them. Control seats are the cure.
+- After a reboot of all its servers, the map waits for every server that has held it. With five voters that is more servers than before, and on five it is all of them. [Control seats](control-seats.md) have since cured that.
 - Two deaths and a restart within 5 s still wait for the operator. So does a death beside a wiped disk and a restart, since the restarted disk could be an old copy.
-- The witnesses still spare only one server, whatever the group's size.
+- The witnesses still spare only one server, whatever the group's size. Control seats changed that too.

@@ -46,6 +46,21 @@ class ControlSeatsTest {
         assertThat(cluster.transmissions).hasSameSizeAs(sensors);
     }
 
+    @Test
+    void shouldGoOnAfterAPowerCutThatWipesOneOfThreeSeatsAmongFiveServers() {
+        cluster = TestCluster.withThreeCopies(1, 5);
+        sensors = cluster.register(20);
+        cluster.settle();
+        List<String> all = cluster.running();
+        String wiped = seats().getFirst();
+        all.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(wiped).disk().wipe();
+
+        startAfter(cluster, all, 120);
+
+        cluster.assertHolds(sensors);
+    }
+
     /** {@code -Dseats.servers=1000} runs it at full size. */
     @Test
     void shouldGoOnWhenASeatAndTwoOtherServersOfManyNeverBoot() {

@@ -55,12 +55,12 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
     }
 
     /**
-     * One or two seats are what a cluster of three leaves behind when it is recovered from its third server. They rule that
-     * out by hearing every server, from the folder that it had, unless one of them has been running all along.
+     * Among three servers, two failures are enough for a recovery from a minority. So such a cluster rules that out too, by
+     * hearing every server from the folder that it had, unless a seat has been running all along.
      */
     private Optional<String> doubtOfRecovery() {
         List<String> intact = intact();
-        if (intact.size() >= Replicas.SMALLEST_SIZE
+        if (newest.servers().size() > Replicas.SMALLEST_SIZE
                 || intact.stream().anyMatch(seat -> !replyOf(seat).getWasAway())) {
             return Optional.empty();
         }
