@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -197,7 +198,10 @@ class RandomDisastersTest {
     private CompletableFuture<?> forceRecovery() {
         String server = traffic.anyServer();
         tell("recover on " + server + " without " + lost);
-        return cluster.node(server).admin().forceRecovery(List.copyOf(lost));
+        // The lost servers will boot, and only a cluster of three is sure to wait for its survivor then.
+        return cluster.node(server)
+                .admin()
+                .forceRecovery(List.copyOf(lost), "hash at " + cluster.sim.nowNanos(), servers.size() == 3);
     }
 
     private boolean isRecovering() {
@@ -231,6 +235,11 @@ class RandomDisastersTest {
     }
 
     private void bringLostBack() {
+        Topology recovered = cluster.running().stream()
+                .map(server -> cluster.node(server).topology())
+                .max(Comparator.comparingLong(Topology::version))
+                .orElseThrow();
+        traffic.newCluster = recovered.cluster().getRepairs().hasOldCluster() ? recovered : null;
         traffic.run(random.nextInt(random.nextBoolean() ? 500 : 20_000));
         List<String> away = random.nextInt(3) == 0 ? cluster.running() : List.of();
         away.forEach(this::stop);
@@ -240,6 +249,12 @@ class RandomDisastersTest {
         traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
         disturb();
         traffic.run(5_000);
+        if (traffic.newCluster != null) {
+            traffic.newCluster = null;
+            persist(
+                    "the word that the old cluster has stopped",
+                    () -> cluster.admin().forceRecovery(List.of()));
+        }
     }
 
     /** Whatever is absent, and should not be, must be owned up to. */

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -20,6 +21,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.map.Topology;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,13 @@ final class Traffic {
 
     /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
     boolean mayHaveAdded;
+
+    /**
+     * The map of a new cluster, while the old one may serve beside it. Writes then carry the new token. What the old one's servers
+     * answer is of another history, and is not judged.
+     */
+    @Nullable
+    Topology newCluster;
 
     private final TestCluster cluster;
     private final Random random;
@@ -202,7 +211,12 @@ final class Traffic {
         List<Set<Optional<Sensor>>> states =
                 known.stream().map(one -> Set.copyOf(one.allowed)).toList();
         String server = anyServer();
+        boolean asksOldCluster =
+                newCluster != null && cluster.node(server).topology().epoch() < newCluster.writtenOffAt(server);
         cluster.startSearch(server, query).thenAccept(answer -> {
+            if (asksOldCluster) {
+                return;
+            }
             checkNumbers(answer.rows(), seqs);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
@@ -250,10 +264,13 @@ final class Traffic {
         if (next.isEmpty()) {
             one.allow(one.restorable);
         }
-        var registry = cluster.node(anyServer()).registry();
-        CompletableFuture<?> saved = next.isEmpty()
-                ? registry.delete(one.id)
-                : registry.put(next.get()).thenAccept(done -> noteVersion(one, done.version()));
+        IndexNode node = cluster.node(anyServer());
+        Function<IndexNode, CompletableFuture<Void>> write = at -> next.isEmpty()
+                ? at.registry().delete(one.id).thenAccept(_ -> {})
+                : at.registry().put(next.get()).thenAccept(done -> noteVersion(one, done.version()));
+        CompletableFuture<Void> saved = newCluster == null
+                ? write.apply(node)
+                : new TokenHolder(newCluster.operatorTokenHash()).at(node, write);
         Optional<Sensor> restorable = one.restorable;
         saved.thenRun(() -> {
             one.busyUntilNanos = 0;

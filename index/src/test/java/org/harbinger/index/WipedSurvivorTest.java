@@ -24,13 +24,7 @@ class WipedSurvivorTest {
         recoverAndStop();
         cluster.machine("s2").disk().wipe();
 
-        boolean acknowledged = writeOnTheFirstThree();
-        if (!acknowledged) {
-            // The three that went on have now had a power cut that cost one disk.
-            MapWaits.goOn(cluster, cluster.node("s3"));
-        }
-
-        assertKept(acknowledged);
+        assertKept(writeOnTheFirstThree());
     }
 
     @Test
