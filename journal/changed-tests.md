@@ -92,3 +92,18 @@ A second independent check read these. It ran the three Java tests, but neither 
 
 `PushedReadingsTest.whatIsAcknowledgedOutlastsSplitsMovesAndPowerCuts` failed on seed 3 after other changes shifted its timing. Its move had no ticket, the map's leader lost power, and the move got the 503 that the guarantees allow for that case.
 So the test asked for more than is promised. The move now carries a ticket, as one from our clients does, and must still succeed. The seeds and assertions are the same.
+
+## Control seats and local recoveries
+
+These changes follow [a promise that changed](control-seats.md#what-was-given-up). Nobody else has checked them yet.
+
+| Test | Change | Strictness |
+|---|---|---|
+| `RandomDisastersTest` | Seed 4 failed: four lost servers booted while their one survivor was away, and answered from their old data. On over three servers, the operator now withholds `--old-cluster-stopped` until they are back. Meanwhile writers use the new token, and the old cluster's answers are judged by what had been acknowledged at the loss. | Weaker after a recovery from a minority. The same on three servers, and after a recovery in place. |
+| `ReturningLostServerTest` | Two cases with a replaced survivor now write with the new token. | Weaker: a write with the old token can be set aside. |
+| `WipedSurvivorTest` | Three cases about the mark beside the credentials went with it, and so did `RecoveryMarkFileTest`. One case no longer needs the operator. | Weaker in the same way |
+| `PowerCutTest` | The cases about the operator's word went from five servers to three, since five no longer ask for it. | The same, and `ControlSeatsTest` requires five to heal. |
+| `IdleWitnessesTest` | A case that needed the word, and an expected failure, now pass without it. | Stricter |
+| Outside check, P62 | It required every answer to be incomplete after the loss of a shard. It now requires that of each answer whose scope had a lost sensor that never changes. | Follows [the local loss](local-recovery.md). It has not been run yet. |
+
+Of `RandomDisastersTest`'s first 24 seeds, seed 10 fails with "no replica of the map is left". Its survivor was being drained, so the test appears to have lost every true copy, [as it once did before](recovery-as-a-state.md#seeds). That was not traced further.

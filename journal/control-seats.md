@@ -44,7 +44,7 @@ Burn seed 20000007 then waited on five servers whose map had three voters, so it
 
 - Lost servers that had replaced the survivor no longer wait for it. If they boot while it is away, they serve as the old cluster. They refuse the new token, but a writer who still has the old one loses what they acknowledge.
   They also answer searches from their old data, and call those answers complete. Seed 4 of `RandomDisastersTest` met this. Its operator now withholds `--old-cluster-stopped` until the lost servers are back, and its writers use the new token.
-  It judges writes and budgets as before, but **no longer the old cluster's answers.** The burn's operator still gives the word at once, so a seed in which most lost servers return alone would fail.
+  It judges writes and budgets as before, and **the old cluster's answers by the old history.** The burn's operator still gives the word at once, so a seed in which most lost servers return alone would fail.
 - The mark beside the credentials is gone, so the same holds beside a lone survivor on an old copy.
 - A mere restart of two seats now also needs most of all servers. Before, it could leave out any number that were marked as down.
 

@@ -139,6 +139,7 @@ class RandomDisastersTest {
             stop(behind);
             wipe(behind);
         }
+        traffic.noteLoss();
         List<String> mapVoters = List.copyOf(map.membersOf(Topology.MAP_GROUP));
         long mapVotersLeft = mapVoters.stream()
                 .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))

@@ -49,6 +49,11 @@ final class Traffic {
         Optional<Sensor> restorable = Optional.empty();
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
+        /** What the id may be registered as where no write was lost. */
+        private final Set<Optional<Sensor>> withoutLoss = new HashSet<>();
+
+        private Set<Optional<Sensor>> statesAtLoss = Set.of();
+        private long seqAtLoss;
         private long busyUntilNanos;
         private boolean lastWriteMayAdd;
         private int widenings;
@@ -62,6 +67,7 @@ final class Traffic {
         void allow(Optional<Sensor> state) {
             allowed.add(state);
             earlier.add(state);
+            withoutLoss.add(state);
             widenings++;
         }
 
@@ -82,8 +88,8 @@ final class Traffic {
     boolean mayHaveAdded;
 
     /**
-     * The map of a new cluster, while the old one may serve beside it. Writes then carry the new token. What the old one's servers
-     * answer is of another history, and is not judged.
+     * The map of a new cluster, while the old one may serve beside it. Writes then carry the new token. The old one's answers
+     * are judged by what had been acknowledged at the {@linkplain #noteLoss loss}.
      */
     @Nullable
     Topology newCluster;
@@ -160,6 +166,14 @@ final class Traffic {
                 .doesNotHaveDuplicates());
     }
 
+    /** Keeps what the servers that have just been lost must still show, if they go on by themselves. */
+    void noteLoss() {
+        for (Known one : known) {
+            one.statesAtLoss = Set.copyOf(one.withoutLoss);
+            one.seqAtLoss = one.seq;
+        }
+    }
+
     void watchForAdditions() {
         mayHaveAdded =
                 known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
@@ -206,17 +220,17 @@ final class Traffic {
 
     /** Without {@code inScope}, it judges only the numbers of the readings. */
     private void search(Query query, @Nullable Predicate<Sensor> inScope) {
-        List<Long> seqs = known.stream().map(one -> one.seq).toList();
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
-        List<Set<Optional<Sensor>>> states =
-                known.stream().map(one -> Set.copyOf(one.allowed)).toList();
         String server = anyServer();
         boolean asksOldCluster =
                 newCluster != null && cluster.node(server).topology().epoch() < newCluster.writtenOffAt(server);
+        List<Long> seqs = known.stream()
+                .map(one -> asksOldCluster ? one.seqAtLoss : one.seq)
+                .toList();
+        List<Set<Optional<Sensor>>> states = known.stream()
+                .map(one -> asksOldCluster ? one.statesAtLoss : Set.copyOf(one.allowed))
+                .toList();
         cluster.startSearch(server, query).thenAccept(answer -> {
-            if (asksOldCluster) {
-                return;
-            }
             checkNumbers(answer.rows(), seqs);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
@@ -274,9 +288,11 @@ final class Traffic {
         Optional<Sensor> restorable = one.restorable;
         saved.thenRun(() -> {
             one.busyUntilNanos = 0;
+            Predicate<Optional<Sensor>> isOver = state -> !state.equals(next)
+                    && !(next.isEmpty() && (state.equals(restorable) || state.equals(one.restorable)));
+            one.withoutLoss.removeIf(isOver);
             if (!beganAtRisk && !atRisk) {
-                one.allowed.removeIf(state -> !state.equals(next)
-                        && !(next.isEmpty() && (state.equals(restorable) || state.equals(one.restorable))));
+                one.allowed.removeIf(isOver);
             }
         });
     }
