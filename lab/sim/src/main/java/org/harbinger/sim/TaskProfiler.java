@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -39,7 +38,7 @@ public final class TaskProfiler implements AutoCloseable {
     private final Simulation simulation;
     private final Thread thread = Thread.currentThread();
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    private final ScheduledExecutorService sampler = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledExecutorService sampler;
     private final Map<String, LongTask> longest = new HashMap<>();
 
     /** The task that ran at the last sample, and the thread's CPU time when it was first seen. */
@@ -48,8 +47,9 @@ public final class TaskProfiler implements AutoCloseable {
     private long firstSeenCpuNanos;
     private @Nullable String name;
 
-    /** Call it on the thread that runs the simulation. */
-    public TaskProfiler(Simulation simulation) {
+    /** Call it on the thread that runs the simulation. It samples on {@code sampler}, and closes that in the end. */
+    public TaskProfiler(Simulation simulation, ScheduledExecutorService sampler) {
+        this.sampler = sampler;
         this.simulation = simulation;
         var _ = sampler.scheduleWithFixedDelay(this::sample, 0, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.Timeout;
@@ -18,7 +19,7 @@ class TaskProfilerTest {
         Simulation simulation = new Simulation(1);
         Host host = simulation.addMachine("busy", Role.SERVER, 1).boot();
         Executor executor = onLoop ? host.loops().getFirst() : host.background();
-        try (TaskProfiler profiler = new TaskProfiler(simulation)) {
+        try (TaskProfiler profiler = new TaskProfiler(simulation, Executors.newSingleThreadScheduledExecutor())) {
             simulation.after(
                     Duration.ofSeconds(7),
                     () -> executor.execute(() -> {

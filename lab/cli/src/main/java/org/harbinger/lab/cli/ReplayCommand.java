@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import org.harbinger.api.Refusal;
 import org.harbinger.field.world.World;
 import org.harbinger.lab.baseline.Baseline;
@@ -75,7 +76,8 @@ final class ReplayCommand implements Callable<Integer> {
             return ExitCode.OK;
         }
         Replay replay = new Replay(world, options.models(world), setup);
-        try (TaskProfiler profiler = new TaskProfiler(replay.rig().simulation())) {
+        try (TaskProfiler profiler =
+                new TaskProfiler(replay.rig().simulation(), Executors.newSingleThreadScheduledExecutor())) {
             Report report = replay.run();
             console.print(replay.describe(new ReportFiles(report)).write(options.out));
             console.flush();
