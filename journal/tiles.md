@@ -7,7 +7,8 @@ answer. They copied a sensor's id, place and reading out of the table, and turne
 32 neighbours at a time and gained about a fifth, but only for default JSON listings, on a second path beside the usual one.
 
 **The outcome is smaller than we hoped.** Labelling costs half as much, and encoding a quarter less when the text is in the processor's cache. When the text must come from
-memory, encoding gains about a tenth. The budget of 130 µs is missed.
+memory, encoding gains about a tenth. In a whole server that is about 5% of the query threads' time, for 110 to 120 more bytes a sensor, which include the new forecast cache.
+The budget of 130 µs and the target of 40,000 queries a second are both missed.
 
 ## The design
 
@@ -80,3 +81,54 @@ We expected a row to cost 12 ns once its text was kept, and it costs about 50. W
 instructions: a candidate is about 35 checked word moves and three numbers, on a core that shares its units with another thread. And text comes from memory at about 5 GB a second here, so fetching 100 bytes costs nearly what spelling them did.
 
 We also landed the first version before timing its encoder alone. The whole query was cheaper, which hid that the encoder was dearer.
+
+## Each stage beside its floor
+
+Two servers with 500,000 sensors each got the benchmark's mix at 2,500 a second (38 kB an answer), and were profiled on the same four busy cores for 20 s, of which half overlapped. "Before" is 76c36b5f.
+"After" also has other changes of the same days, among them forecasts for any threshold. It is one pair. The compiler of "after" was still much busier, and its unchanged stages (HTTP, the address, finding) cost 5 to 12% more, so
+the third column divides by 1.1. The floors are those of [the stages](query-stages.md), for 56 kB.
+
+| µs on the query threads | Before | After | After, scaled | Floor |
+|---|--:|--:|--:|--:|
+| The kernel, with sleeping and waking | 43.7 | 43.1 | 39 | 16 to 21 |
+| HTTP, Netty and the address | 43.4 | 48.5 | 44 | 8 |
+| Coordination | 30.2 | 33.9 | 31 | 3 |
+| Find and rank | 18.0 | 19.1 | 17 | 4 |
+| Forecast | 21.5 | 23.6 | 21 | 6 |
+| Planner | 8.9 | 11.1 | 10 | 3 |
+| Label | 21.0 | 16.5 | **15** | 4 |
+| Building tiles | 0 | 1.8 | 2 | |
+| Encode | 28.2 | 28.3 | **26** | 7 |
+| Copy to a direct buffer | 9.2 | 8.0 | **7** | 0 |
+| **In all** | **224** | **234** | **213** | **about 55** |
+
+Three smaller changes are in "after", and none was timed by itself. `ExpiryGuard` writes a piece and its header in one call without joining them, which shows in the copy.
+An answer of usual size goes in one piece, which shows in the kernel. And the planner reads the dates of evidence in bulk again, as it did before tiles.
+
+## The whole city, beside 0.2.0 and Lucene
+
+One run each, in this order, on an otherwise idle 32-core AMD EPYC machine. There were two million sensors, three servers of four cores with 4 GB heaps, seed 48271, JSON by plain HTTP, 14 client threads and 40 s of warm-up.
+Each rate lasted 6 to 10 s. Lucene's answers were 72 kB, and ours 56. No promise was broken, though runs this short cannot exercise the budget.
+
+| Queries a core-second (no-wait p99, ms) | 12,000 a second | 22,000 | 30,000 | 40,000 |
+|---|--:|--:|--:|--:|
+| 0.2.0 | 1,906 (7.6) | 2,487 (23) | | |
+| "After" | 2,026 (7.5) | 2,541 (44) | 2,533 (893), 4% failed | 2,644 (233), 26% failed |
+| Lucene | 3,382 (10) | 3,243 (23) | 3,290 (36) | 3,367 (245) |
+
+| µs a query at 12,000 a second | `query` | `loop` | `network` | Compiler | `gateway` | `sync` | Collector | Live bytes a replica |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.2.0 | 337 | 93 | 43 | 21 | 14 | 13 | 7 | 393 |
+| "After" | 319 | 89 | 36 | 22 | 14 | 10 | 10 | 522 |
+
+**This may show a loss that we have not explained.** [An earlier comparison](speed-beside-0.2.0.md) on this seed had 0.2.0 at about the same 1,933, and the code before tiles at 2,270 to 2,444. It had default heaps and eight client threads.
+The profile above does not point at tiles, but it has one server, so it leaves out replication, and twelve cores that share one memory. To settle it, run 76c36b5f, bf3c3b4a (just before tiles) and 953696db
+in turn with these flags.
+
+## What is next
+
+1. That possible loss.
+2. Work outside the query threads is 170 µs at 12,000 a second, which is more than the whole budget.
+3. HTTP and coordination are 75 µs against a floor of 11, with no method over 2 µs.
+4. A query leaves 15 kB of garbage. The largest parts are the scopes of city-wide counts (2.3 kB), building tiles (about 2) and the encoder's order of rows (1.2). The collector's own threads take 10 µs a query.
+   In the timing of one listing, the parallel collector made labelling and encoding about 8% cheaper than Shenandoah. Collectors and their pauses were not compared again in a whole server.
