@@ -16,6 +16,9 @@ public sealed interface DrawnArea extends Area permits PolygonArea, RouteArea {
     /** How far from the geometry a sensor may be. */
     double bufferMeters();
 
+    /** How many positions its geometry has in all. */
+    int points();
+
     /** The first position of its geometry. */
     @Override
     Point anchor();

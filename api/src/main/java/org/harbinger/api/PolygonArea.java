@@ -27,8 +27,7 @@ public record PolygonArea(List<Polygon> polygons, double bufferMeters) implement
     public PolygonArea {
         polygons = List.copyOf(polygons);
         Refusal.require(!polygons.isEmpty(), GEOMETRY, "has no polygon");
-        DrawnArea.requireFewPoints(
-                ringsOf(polygons).stream().mapToInt(Positions::size).sum());
+        DrawnArea.requireFewPoints(pointsOf(polygons));
         Refusal.require(
                 bufferMeters >= 0 && bufferMeters <= MAX_BUFFER_METERS,
                 BUFFER,
@@ -47,6 +46,15 @@ public record PolygonArea(List<Polygon> polygons, double bufferMeters) implement
 
     private static List<Positions> ringsOf(List<Polygon> polygons) {
         return polygons.stream().flatMap(polygon -> polygon.rings().stream()).toList();
+    }
+
+    @Override
+    public int points() {
+        return pointsOf(polygons);
+    }
+
+    private static int pointsOf(List<Polygon> polygons) {
+        return ringsOf(polygons).stream().mapToInt(Positions::size).sum();
     }
 
     @Override

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** The positions of a line or a ring, in order. Edges between them are straight in longitude and latitude. Immutable. */
 public final class Positions {
+    public static final int BYTES_PER_POINT = 2 * Double.BYTES;
+
     /** A web map that has been dragged round the world gives longitudes past 180. */
     private static final double MOST_LONGITUDE = 540;
 

@@ -26,6 +26,11 @@ public record RouteArea(Positions line, double bufferMeters, double reachMeters)
     }
 
     @Override
+    public int points() {
+        return line.size();
+    }
+
+    @Override
     public <T> T matchDrawn(Function<PolygonArea, T> polygons, Function<RouteArea, T> route) {
         return route.apply(this);
     }

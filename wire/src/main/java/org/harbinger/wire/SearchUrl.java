@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.api.Area;
 import org.harbinger.api.Attributes;
@@ -117,9 +118,21 @@ public final class SearchUrl {
 
     /** Reads a search, or refuses the first parameter that is unknown, missing or wrong */
     public static Query parse(Parameters given) {
+        return read(given, SearchUrl::area);
+    }
+
+    /** Reads a search whose area came in its body. */
+    public static Query parse(Parameters given, DrawnArea area) {
+        for (String name : List.of("bbox", "lat", "lon", "radius")) {
+            Refusal.require(!given.has(name), name, "cannot be used together with " + DrawnArea.GEOMETRY);
+        }
+        return read(given, unused -> area);
+    }
+
+    private static Query read(Parameters given, Function<Parameters, Area> area) {
         given.allowOnly(PARAMETERS);
         Mode mode = given.has("mode") ? WireNames.parse(Mode.class, "mode", given.text("mode")) : Mode.RELIABLE;
-        Query defaults = Query.of(given.text("kind"), area(given), range(given), mode);
+        Query defaults = Query.of(given.text("kind"), area.apply(given), range(given), mode);
         double confidence = given.number("confidence", defaults.confidence());
         return new Query(
                 defaults.kind(),
@@ -136,14 +149,6 @@ public final class SearchUrl {
                 where(given),
                 given.number("slack_m", 0),
                 later(given));
-    }
-
-    /** Reads a search whose area came in its body. */
-    public static Query parse(Parameters given, DrawnArea area) {
-        for (String name : List.of("bbox", "lat", "lon", "radius")) {
-            Refusal.require(!given.has(name), name, "cannot be used together with " + DrawnArea.GEOMETRY);
-        }
-        return parse(given).withArea(area);
     }
 
     private static Attributes where(Parameters given) {

@@ -53,6 +53,14 @@ class SearchBodyTest {
     }
 
     @Test
+    void aRouteTakesTheParametersThatNeedDistances() {
+        Parameters given =
+                Url.parse("/v1/search?kind=k&gte=1&mode=top&slack_m=30").parameters();
+        assertThat(SearchUrl.parse(given, RouteArea.of(TRIANGLE, 5)).slackMeters())
+                .isEqualTo(30);
+    }
+
+    @Test
     void legsThatMeetAreOneRoute() {
         assertThat(
                         parse(

@@ -1,5 +1,7 @@
 package org.harbinger.core.geo;
 
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import com.google.common.geometry.R1Interval;
 import com.google.common.geometry.S1Interval;
 import com.google.common.geometry.S2LatLng;
@@ -11,6 +13,7 @@ import java.util.List;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.PolygonArea;
+import org.harbinger.api.Positions;
 import org.harbinger.api.RouteArea;
 import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.geom.CoordinateArrays;
@@ -21,16 +24,24 @@ final class BoundingBoxes {
     private static final int MOST_BOXES = 8;
     private static final double METERS_PER_DEGREE = Math.toRadians(Area.EARTH_RADIUS_METERS);
 
+    private static final LoadingCache<DrawnArea, S2Region> KNOWN = ShapeCaches.ofMegabytes(
+                    2, (DrawnArea area, S2Region _) -> Positions.BYTES_PER_POINT * area.points())
+            .build(CacheLoader.from(BoundingBoxes::measure));
+
     private BoundingBoxes() {}
 
-    static S2Region around(DrawnArea area, double marginMeters) {
+    static S2Region around(DrawnArea area) {
+        return KNOWN.getUnchecked(area);
+    }
+
+    private static S2Region measure(DrawnArea area) {
         List<Envelope> parts = area.matchDrawn(BoundingBoxes::shells, BoundingBoxes::edgesInReach);
         int partsInBox = Math.ceilDiv(parts.size(), MOST_BOXES);
         List<S2Region> boxes = new ArrayList<>();
         for (int from = 0; from < parts.size(); from += partsInBox) {
             Envelope box = new Envelope();
             parts.subList(from, Math.min(parts.size(), from + partsInBox)).forEach(box::expandToInclude);
-            boxes.add(grown(box, area.bufferMeters() + marginMeters));
+            boxes.add(grown(box, area.bufferMeters() + Cells.MARGIN_METERS));
         }
         return boxes.size() == 1 ? boxes.getFirst() : new S2RegionUnion(boxes);
     }

@@ -18,7 +18,7 @@ public final class Cells {
     public static final long END = 6L << 60;
 
     /** Covers rounding in S2 and in our own distances, at the price of now and then asking one shard too many. */
-    private static final double MARGIN_METERS = 0.5;
+    static final double MARGIN_METERS = 0.5;
     /** Cells of about 70 m. A range edge inside one counts as touching whatever touches the cell. */
     private static final int FINEST_LEVEL = 17;
 
@@ -129,7 +129,7 @@ public final class Cells {
                         .expanded(S2LatLng.fromRadians(marginRadians, marginRadians))
                         .polarClosure();
             case Area.Everywhere _ -> S2LatLngRect.full();
-            case DrawnArea drawn -> BoundingBoxes.around(drawn, MARGIN_METERS);
+            case DrawnArea drawn -> BoundingBoxes.around(drawn);
         };
     }
 }

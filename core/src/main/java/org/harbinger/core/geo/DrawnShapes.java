@@ -1,13 +1,10 @@
 package org.harbinger.core.geo;
 
-import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
-import com.google.common.cache.Weigher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Function;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.PolygonArea;
@@ -18,10 +15,7 @@ import org.locationtech.jts.geom.Coordinate;
 import org.locationtech.jts.operation.valid.IsValidOp;
 import org.locationtech.jts.operation.valid.TopologyValidationError;
 
-/**
- * Checks polygons and routes, and prepares their {@link Shape}s. It keeps the latest, since one query needs its shape for each
- * shard, wait and page, and apps ask about the same ones again. Thread-safe.
- */
+/** Checks polygons and routes, and prepares their {@link Shape}s. Thread-safe. */
 public final class DrawnShapes {
     /** The work for one sensor can grow with the points, as it does inside a star. */
     private static final int FEW_POINTS = 128;
@@ -32,28 +26,19 @@ public final class DrawnShapes {
     /** Enough to go once round the Earth. */
     private static final int MOST_PIECES = DrawnArea.MAX_POINTS + (int) (360 / LineIndex.PIECE_DEGREES);
 
-    private static final int CACHE_BYTES = 8 << 20;
-    private static final int ENTRY_BYTES = 500;
     private static final int POLYGON_BYTES_PER_POINT = 200;
 
-    private static final LoadingCache<Positions, LineIndex> LINES = cache(
-            line -> new LineIndex(FlatMap.line(line)),
-            (line, index) -> ENTRY_BYTES + 2 * Double.BYTES * line.size() + index.heapBytes());
+    private static final LoadingCache<Positions, LineIndex> LINES = ShapeCaches.ofMegabytes(
+                    8, (Positions line, LineIndex index) -> Positions.BYTES_PER_POINT * line.size() + index.heapBytes())
+            .build(CacheLoader.from(line -> new LineIndex(FlatMap.line(line))));
 
-    private static final LoadingCache<PolygonArea, Shape> POLYGONS = cache(
-            DrawnShapes::prepare,
-            (area, _) -> ENTRY_BYTES + POLYGON_BYTES_PER_POINT * points(area) + 5 * Double.BYTES * (int) pieces(area));
+    private static final LoadingCache<PolygonArea, Shape> POLYGONS = ShapeCaches.ofMegabytes(
+                    8,
+                    (PolygonArea area, Shape _) ->
+                            POLYGON_BYTES_PER_POINT * area.points() + LineIndex.BYTES_PER_PIECE * (int) pieces(area))
+            .build(CacheLoader.from(DrawnShapes::prepare));
 
     private DrawnShapes() {}
-
-    private static <K, V> LoadingCache<K, V> cache(Function<K, V> maker, Weigher<K, V> heapBytes) {
-        // With more segments, each would have too little room for one large shape.
-        return CacheBuilder.newBuilder()
-                .concurrencyLevel(1)
-                .maximumWeight(CACHE_BYTES)
-                .weigher(heapBytes)
-                .build(CacheLoader.from(maker::apply));
-    }
 
     static Shape of(RouteArea route, double holeMeters) {
         return new RouteShape(LINES.getUnchecked(route.line()), route.bufferMeters(), holeMeters, route.reachMeters());
@@ -75,7 +60,7 @@ public final class DrawnShapes {
     /** Whether preparing or searching an area may take too long for an event loop. */
     public static boolean isIntricate(Area area) {
         return area.match(
-                _ -> false, _ -> false, _ -> false, drawn -> points(drawn) > FEW_POINTS || pieces(drawn) > FEW_PIECES);
+                _ -> false, _ -> false, _ -> false, drawn -> drawn.points() > FEW_POINTS || pieces(drawn) > FEW_PIECES);
     }
 
     /** Refuses what an area's own constructor cannot find. It may take a second for the worst polygons. */
@@ -105,12 +90,6 @@ public final class DrawnShapes {
                             Math.IEEEremainder(near.x, 360),
                             near.y));
         }
-    }
-
-    private static int points(DrawnArea area) {
-        return area.matchDrawn(
-                polygons -> polygons.rings().stream().mapToInt(Positions::size).sum(),
-                route -> route.line().size());
     }
 
     private static long pieces(DrawnArea area) {

@@ -15,6 +15,7 @@ import org.locationtech.jts.geom.Coordinate;
  */
 final class LineIndex {
     static final double PIECE_DEGREES = 0.005;
+    static final int BYTES_PER_PIECE = 5 * Double.BYTES;
 
     /** Pieces whose distances differ by less are equally near, as when a route comes back the way that it went. */
     private static final double TIE_METERS = 1e-6;
@@ -83,7 +84,7 @@ final class LineIndex {
     }
 
     int heapBytes() {
-        return 5 * Double.BYTES * xs.length;
+        return BYTES_PER_PIECE * xs.length;
     }
 
     /** Whether a piece that lies at least partly between two distances along the line comes within {@code meters} of a place. */

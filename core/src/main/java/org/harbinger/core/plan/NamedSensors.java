@@ -2,6 +2,7 @@ package org.harbinger.core.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Mode;
@@ -38,6 +39,13 @@ final class NamedSensors {
             ids.add(table.id(scope.slots()[(first + i) % scope.size()]));
         }
         return ids;
+    }
+
+    /** How far along a route the named sensors are. Only a query with slack needs more than their order. */
+    static List<Float> alongMeters(Query query, Scope scope) {
+        return IntStream.range(0, query.slackMeters() > 0 ? count(query, scope) : 0)
+                .mapToObj(i -> (float) scope.distancesMeters()[i])
+                .toList();
     }
 
     /** The area that a sample has. For a drawn one it is the anchor alone, in a shape that ranks sensors in the same way. */

@@ -69,6 +69,7 @@ final class Sampler {
             Sample.Builder sample = Samples.of(
                             query, scope, table, slot -> valuation.isOld(slot, query.range(), nowMillis))
                     .addAllSensorIds(NamedSensors.ids(query, scope, table, luck))
+                    .addAllAlongM(NamedSensors.alongMeters(query, scope))
                     .setApp(app)
                     .setWeight(share / chance)
                     .setPart(part.ordinal());

@@ -7,13 +7,13 @@ import org.harbinger.core.table.SensorTable;
 public final class NamedScope {
     private NamedScope() {}
 
-    /** Fills {@code scope} with those that the table still has, in order, with neither forecasts nor distances. */
-    public static void find(List<String> ids, SensorTable table, Scope scope) {
+    /** Fills {@code scope} with those that the table still has, in order, without forecasts. {@code meters} may be empty. */
+    public static void find(List<String> ids, List<Float> meters, SensorTable table, Scope scope) {
         scope.clear(table);
-        for (String id : ids) {
-            int slot = table.slotOf(id);
+        for (int i = 0; i < ids.size(); i++) {
+            int slot = table.slotOf(ids.get(i));
             if (slot != SensorTable.NO_SLOT) {
-                scope.add(slot, Double.NaN);
+                scope.add(slot, meters.isEmpty() ? Double.NaN : meters.get(i));
             }
         }
     }
