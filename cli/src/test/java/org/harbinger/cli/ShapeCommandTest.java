@@ -28,12 +28,21 @@ class ShapeCommandTest {
                 }
                 """);
         try (OneServer server = new OneServer(folder.resolve("cluster"))) {
-            server.operator.putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, true))).join();
-            List<Sensor> docks = List.of(Sensor.of("beside", "bike-dock", "g", 50, 1.0006), Sensor.of("away", "bike-dock", "g", 50, 1.0008));
+            server.operator
+                    .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, true)))
+                    .join();
+            List<Sensor> docks = List.of(
+                    Sensor.of("beside", "bike-dock", "g", 50, 1.0006), Sensor.of("away", "bike-dock", "g", 50, 1.0008));
             server.operator.putSensors(docks, false).join();
 
-            try (Launched search = new Launched(Map.of("HARBINGER_URL", server.url),
-                    "search", "--kind=bike-dock", "--gte=5", "--wait-ms=0", "--intersects=" + file, "--buffer-m=50")) {
+            try (Launched search = new Launched(
+                    Map.of("HARBINGER_URL", server.url),
+                    "search",
+                    "--kind=bike-dock",
+                    "--gte=5",
+                    "--wait-ms=0",
+                    "--intersects=" + file,
+                    "--buffer-m=50")) {
                 assertThat(search.awaitExit()).as(search::output).isZero();
                 assertThat(search.output()).contains("along_m", "1 in scope").containsPattern("beside +1112");
             }

@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.harbinger.api.Positions;
+import org.harbinger.api.Query;
+import org.harbinger.api.RouteArea;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Replicas;
@@ -35,8 +38,9 @@ class UnconfirmedReadsTest {
         default -> null;
     });
     private final Clock clock = standIn(Clock.class, (_, _, _) -> 0L);
+    private final Queue<Runnable> background = new ArrayDeque<>();
     private final LocalParts local = new LocalParts(
-            new AppLanes(Runnable::run, clock, 1),
+            new AppLanes(background::add, clock, 1),
             standIn(Replicas.class, (_, _, _) -> group),
             clock,
             new RecentRefusals(clock),
@@ -67,8 +71,9 @@ class UnconfirmedReadsTest {
 
     @Test
     void aStalledRoundKeepsNoQueryThatHasGivenUpOnIt() {
-        List<WeakReference<?>> queries =
-                Stream.<WeakReference<?>>generate(this::read).limit(READS).toList();
+        List<WeakReference<?>> queries = Stream.<WeakReference<?>>generate(() -> read(TestCluster.nearby()))
+                .limit(READS)
+                .toList();
         runTasks();
 
         System.gc();
@@ -79,9 +84,21 @@ class UnconfirmedReadsTest {
         assertThat(stalledRound).isNotDone();
     }
 
-    private WeakReference<?> read() {
+    @Test
+    void aShapeWithManyPointsLeavesTheLoopToTheReadsBehindIt() {
+        read(TestCluster.nearby().withArea(RouteArea.of(Positions.ofLonLat(new double[1_000]), 50)));
+        read(TestCluster.nearby());
+        runTasks();
+        assertThat(answered).isEqualTo(1);
+
+        background.remove().run();
+        runTasks();
+        assertThat(answered).isEqualTo(2);
+    }
+
+    private WeakReference<?> read(Query query) {
         PartRequest request = new PartRequest(
-                TestCluster.nearby().withWaitMillis(0),
+                query.withWaitMillis(0),
                 1,
                 0,
                 Cells.END,
