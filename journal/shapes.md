@@ -16,7 +16,7 @@ prepared again wherever it was needed, copied into the planner's samples, and se
 | Polygons that touch or overlap | They are joined | They are an invalid MultiPolygon, but any file of neighbouring districts has them. |
 | `along_m` | It is the rows' one distance | Ranking, paging, cursors, slack and both binary formats then work unchanged. The price is that a route's rows do not say how far from the line they are. |
 | A sample for the planner | It names the sensors in scope | The shape itself is up to 160 kB, and every replica would search it again on the loop that runs Raft. A simplified shape or a covering would count sensors outside as demand. |
-| A large shape on a loop | The whole part is made on a background thread | Cutting the search into steps would have kept it in the fair queue. But `top` cannot be cut, and the cost of a step cannot be bounded without knowing the shape. |
+| A large shape on a loop | The whole part is made on another thread | Cutting the search into steps would have kept it in the fair queue. But `top` cannot be cut, and the cost of a step cannot be bounded without knowing the shape. |
 | Where a prepared shape is kept | In bounded caches, by content | Keeping it in the query was simpler. But a body of two points can make an index of over 1 MB, and thousands of queries may wait at once. |
 
 No cluster version guards shapes. Every release that can share a cluster with this one knows them, and no log holds one.
@@ -61,6 +61,12 @@ On three servers with 52,000 sensors, the median time for a listing was:
 
 There, 150,000 points were refused in 37 ms, and a ring of 10,000 that crosses itself in 33 to 83 ms. Four paged listings, two of them with a hole across the antimeridian, had exactly the sensors that Shapely found.
 
+## The wrong threads
+
+Intricate shapes first ran on the `background` threads, as they did for the figures above. In a short promise check on the busy machine, one of 3,006 searches outside faults was
+over a second late. It was a page of a 9,900-point polygon, which took 1.4 s. The likely cause is that those threads have the lowest priority, and share a queue with snapshots.
+Shapes now have the `long-query` threads, at the priority of the query loops.
+
 ## Two tests that were wrong at first
 
 - The first test of "no sensor outside is read" failed. The planner also reads a few sensors at random to audit and train its forecasts, whatever is asked. The test now goes by each contact's purpose.
@@ -73,4 +79,4 @@ There, 150,000 points were refused in 37 ms, and a ring of 10,000 that crosses i
 - A route costs about 1 µs for each sensor in scope, mostly to find its nearest piece. Sensors of one box could share that search.
 - A route has eight bounding boxes, so a very long one asks shards that it only passes near.
 - The Java client writes the body again for each search, and sends it by HTTP/1.1.
-- Background threads have a low priority, so intricate shapes should be the first to suffer on a saturated server. That has not been measured.
+- Nothing here was timed on an idle machine, or with a server saturated by shapes.

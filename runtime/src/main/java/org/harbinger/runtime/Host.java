@@ -33,6 +33,11 @@ public interface Host {
     /** Runs long or blocking work, in no set order. An exception that escapes a task halts the process. */
     Executor background();
 
+    /** Like {@link #background}, for work that a query waits for. It has the priority of the query loops, so a busy machine does not starve it. */
+    default Executor longQueries() {
+        return background();
+    }
+
     /**
      * Like {@link #background}, for brief writes to the disk, which then wait behind no long work. A sync that one of
      * them begins may block it, and so need no other thread.

@@ -78,6 +78,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final EventLoopGroup acceptor = NettyTransport.newEventLoops("accept", 1);
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
+    private final ExecutorService longQueries;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS, Thread.NORM_PRIORITY);
     private final ExecutorService handshakes = newPool("handshake", 1, Thread.NORM_PRIORITY);
     private final HandshakeQueue handshakeQueue = new HandshakeQueue(handshakes);
@@ -95,6 +96,7 @@ public final class RealHost implements Host, Network, Closeable {
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
         this.gateways = disk == null ? state : startLoops("gateway", networkLoops, BEHIND_QUERIES, GATEWAY_REST_NANOS);
         this.background = newPool("background", Math.max(2, threads), Thread.MIN_PRIORITY);
+        this.longQueries = newPool("long-query", Math.max(2, threads), Thread.NORM_PRIORITY);
     }
 
     private Loops startLoops(String name, int threads, int priority, long restNanos) {
@@ -168,6 +170,11 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     @Override
+    public Executor longQueries() {
+        return task -> longQueries.execute(NettyLoop.guarded(task, this::halt));
+    }
+
+    @Override
     public Executor diskWriter() {
         return task -> Objects.requireNonNull(disk).execute(NettyLoop.guarded(task, this::halt));
     }
@@ -223,6 +230,7 @@ public final class RealHost implements Host, Network, Closeable {
                 .toList()
                 .forEach(Future::awaitUninterruptibly);
         background.close();
+        longQueries.close();
         if (disk != null) {
             disk.close();
         }

@@ -13,25 +13,25 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /**
- * Runs work that is too long for a loop on the background threads. Each app has a lane that uses at most half of them, and that
- * goes to the back of their queue after each task. So one app's costly shapes leave room for others, and for snapshots. Thread-safe.
+ * Runs work that is too long for a loop on other threads. Each app has a lane that uses at most half of them, and that
+ * goes to the back of their queue after each task. So one app's costly shapes leave room for others. Thread-safe.
  */
 final class AppLanes {
     /** Work that has waited this long is refused as an overload. */
     private static final long PATIENCE_NANOS = 2_000_000_000;
 
-    private final Executor background;
+    private final Executor threads;
     private final Clock clock;
     private final int threadsPerLane;
     /** Only the operator makes apps, so it stays small. */
     private final Map<String, Lane> lanes = new ConcurrentHashMap<>();
 
     AppLanes(Host host) {
-        this(host.background(), host.clock(), Math.max(1, host.queryLoops().size() / 2));
+        this(host.longQueries(), host.clock(), Math.max(1, host.queryLoops().size() / 2));
     }
 
-    AppLanes(Executor background, Clock clock, int threadsPerLane) {
-        this.background = background;
+    AppLanes(Executor threads, Clock clock, int threadsPerLane) {
+        this.threads = threads;
         this.clock = clock;
         this.threadsPerLane = threadsPerLane;
     }
@@ -69,7 +69,7 @@ final class AppLanes {
             if (running < threadsPerLane && !waiting.isEmpty()) {
                 running++;
                 Runnable task = waiting.remove();
-                background.execute(() -> {
+                threads.execute(() -> {
                     task.run();
                     ended();
                 });
