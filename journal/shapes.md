@@ -67,6 +67,9 @@ Intricate shapes first ran on the `background` threads, as they did for the figu
 over a second late. It was a page of a 9,900-point polygon, which took 1.4 s. The likely cause is that those threads have the lowest priority, and share a queue with snapshots.
 Shapes now have the `long-query` threads, at the priority of the query loops.
 
+The same check then had one late search in 2,435. That was a small polygon, which stays on its loop, and a search without a shape took 1.35 s on the same server at that moment.
+The machine's load was near 100, so the whole server had probably stalled. Neither run broke a promise, and two runs do not prove that the change helped.
+
 ## Two tests that were wrong at first
 
 - The first test of "no sensor outside is read" failed. The planner also reads a few sensors at random to audit and train its forecasts, whatever is asked. The test now goes by each contact's purpose.
