@@ -44,12 +44,17 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 29, started by the author of some fixes, as were the next two | 351d1a85 | 8101 | 3 | `each,leases:60,mix:150,recovery,mix:60,restore,mix:100` | 17 | | 178 | | | P36 (597 as listed), P43 (64) |
 | 30 | 51cc9af7 | 8102 | 5 | `each,leases:45,mix:200,recovery,mix:120` | 22 | | 130 | 21,329 | 33,152 | P36 (729 as listed), P43 (156), P52 (62), P75 (1) |
 | 31 | 4d14ec24 | 8103 | 5 | `each,leases:45,mix:150,recovery,mix:60,restore`, `--races`, on eight cores | 23 | | 115 | 19,911 | 44,616 | P18 (1), P36 (1) |
+| 32 | aebadf3b | 8201 | 3 | The same, on six cores | 17 | | 136 | 17,919 | 30,265 | None |
+| 33 | 562e8355 | 8202 | 5 | The same, on six cores | 21 | | 132 | 19,846 | 40,959 | P52 (17) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
 **Run 22 listed sensors twice during a forced recovery,** in an answer that said it was incomplete. Guarantee 2 says "exactly once".
 **Runs 29 and 30** were the first with tickets and the replaced token, and run 30 with five voters. P43's cases were 401s: a recovery of the map now ends the old token before its command ends, and only then does the driver pass on the new one. All 64 of
 run 29 lay inside that command. The check now allows exactly that, and no longer counts a former gateway's cancel, which the guarantee states ([the review](changed-tests.md)).
+Runs 32 and 33 were the first with tiles, reads without a leader and control seats. In run 33, one server was slow after all five were killed together, and answered keys with a 503. Soon after another restart it did so to 21 searches,
+which is within P28's 0.1%. Five cold JVMs shared six cores, so lack of CPU is likely, but it was not traced.
+
 In run 30, five servers that were killed together took 17 s to listen and 16 s more to be whole, where P52 allows 10. Five cold JVMs shared six cores, and `status` took up to 3 s, so lack of CPU is likely but not shown.
 Five voters make it dearer, since each server now opens all 32 groups. P75's one case, a search of 7.2 s, fell in another such restart and was not traced.
 **Run 31** had the second round of the survey, and 630 held writes, all refused. One row of 3.5 million was rejected with a printed probability of 0.1. Printing adds 0.0003 of a ten-thousandth before it rounds down, so the last few floats under a
