@@ -56,3 +56,17 @@ This is one run. The runs of the earlier build, and those on five servers, overr
 
 One search took over 100 ms at the split, and none at the cut or the kill. All the others came between 11 and 34 s. The load ran from 11 to 21 s, and its stalls were still going on at 22.5 s, before the pause began.
 Further ones came at 25 s, and from 29.5 to 31 s, just after the paused server woke. We take the pause's figure to be mostly the load's aftermath, in which every shard is rebuilt, on two servers in place of three. That is inferred from the times, and was not traced.
+
+### Before and after, at a low rate
+
+So that the two designs meet the same conditions at least once, we also ran a small cut: 20,000 sensors and 200 queries a second through the Java client, with no split or bulk load. All processes shared four cores of a busy machine, and the servers used only the quick compiler.
+Each cell is one run, with the no-wait p99 and the slowest, in ms.
+
+| Servers | Build | Pause | Cut | Kill | Incomplete answers |
+|--:|---|---|---|---|--:|
+| 3 | Before (76c36b5f) | 69; 246 | 241; 682 | 9; 54 | 12 |
+| 3 | After (2f7aa420) | 17; 51 | 22; 96 | 8; 20 | 0 |
+| 5 | Before | 399; 804 | 75; 484 | 10; 38 | 4 |
+| 5 | After | 13; 96 | 14; 25 | 7; 21 | 0 |
+
+The builds also differ by unrelated changes. Hedging and reads without a leader were not timed apart.
