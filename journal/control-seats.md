@@ -72,6 +72,12 @@ Of the 43 seeds with five servers or more, 39 needed no step in the last run, so
 The forced ones were traced on the first run's build. They are three failures in one group of five before the dead can be dropped. If the restarted disk is an old copy, those three may have held a write alone, so no safe rule goes on there.
 It would take seven voters. The recovery loses nothing if the disks are good, and is now [local](local-recovery.md) unless the map is among the groups.
 
+On the final build, seed 20000007 needed no step. The 26 seeds from 10,000,000 on that had ever failed all passed. Two of those needed a step on five servers or more, 15000012 and 20900007, and were not traced.
+
+## A thousand servers
+
+`ControlSeatsTest` with `-Dseats.servers=1000` loses two servers, and then cuts the power of all. One seat does not boot either. In one simulated run, all 997 gave whole answers when they were asked, from 20 s after the start.
+
 ## Real processes
 
 Five servers and the client shared four cores, with 5,000 sensors in 28 groups. Each round stopped the map's leader and the server that led most other groups, at once. The other three got a count over every shard each 25 ms, and a registration each 125 ms, for 4 s.

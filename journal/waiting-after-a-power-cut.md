@@ -1,6 +1,6 @@
 # When the map waits after a power cut
 
-This wait now applies only where fewer than three of the map's voters are left. [Control seats](control-seats.md) replaced it elsewhere.
+This wait now applies only to clusters of up to three servers. [Control seats](control-seats.md) replaced it elsewhere.
 
 **The problem.** Servers that a recovery wrote off boot on their folders, and nobody who knows of it answers. The survivor is [away](bug-lost-server-returns.md), or has [a new disk](bug-wiped-survivor.md).
 They see what they would after a power cut beside a dead server, or one that cost a disk. If they serve, what they acknowledge is later set aside. Both fixes were once dropped for the waiting that they cause. That was the wrong call.
