@@ -15,9 +15,21 @@ import org.harbinger.core.advice.Advice;
  * by, so within one of them the sensors that are read stand for those that are not. A shift has a slow part for a network's
  * lasting faults, and a quick one for the spells in which many sensors err alike.
  *
+ * <p>Once levels have moved, what matters is not a reading's age but whether it came before the move. A forecast from such a reading
+ * guesses how far the sensor follows, and errs in quite another way than one that has seen it. So those are the two moved lines.
+ *
  * <p>It never reverses the order of a sensor's chances, so ranges still agree. Any thread may apply it.
  */
 final class Calibrator {
+    /**
+     * What a forecast rests on.
+     *
+     * @param ageMillis of the sensor's last reading
+     * @param moved the chance that its district has moved
+     * @param predatesMove whether that reading is from before the move
+     */
+    record Basis(long ageMillis, float moved, boolean predatesMove) {}
+
     /** Log odds, closest where an error in them matters most. */
     private static final float[] KNOTS = {-9.2f, -6, -4, -2.6f, -1.6f, -0.8f, 0, 0.8f, 1.6f, 2.6f, 4, 6, 9.2f};
 
@@ -36,6 +48,9 @@ final class Calibrator {
     /** Few readings test a younger forecast, so its correction shrinks with its age. */
     private static final float FRESH_MILLIS = 1000f * Curve.KNOT_SECONDS[1];
 
+    /** Moving levels are read again this many times as soon, which tests their young forecasts. */
+    private static final float MOVED_HASTE = 6;
+
     private static final long PUBLISH_MILLIS = 2000;
 
     /** More than this is a broken model. Mending that at once would hide it from the estimate of errors, and its warning. */
@@ -46,13 +61,31 @@ final class Calibrator {
 
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
 
-    /** A network knows least about its tails, which are an extrapolation. */
-    private static final float[][] FAULTS = covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)));
+    /** How many times further the shifts go after a move. A district's own few readings leave the pace of its levels unsure. */
+    private static final float MOVED_STATE_DEVIATIONS = 1.5f;
 
-    private static final float[][] SPELLS = covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST));
+    private static final float MOVED_LEVEL_DEVIATIONS = 3;
+    /** A move's spread may be too wide or too narrow, which scales the log odds by about this much, up to the next. */
+    private static final float SHARPNESS_DEVIATION = 0.6f;
 
-    private final LogOddsFilter slow = new LogOddsFilter(FAULTS, Profile.DAY_MILLIS / 2);
-    private final LogOddsFilter quick = new LogOddsFilter(SPELLS, Profile.HOUR_MILLIS / 10);
+    private static final float SHARPENED_LOG_ODDS = 2.6f;
+
+    /** The covariances of the slow and of the quick shifts before any test. */
+    private record Prior(float[][] faults, float[][] spells) {
+        static final Prior STATES = of(MOVED_STATE_DEVIATIONS, 0);
+        static final Prior LEVELS = of(MOVED_LEVEL_DEVIATIONS, SHARPNESS_DEVIATION);
+
+        /** A network knows least about its tails, which are an extrapolation. */
+        static Prior of(float movedDeviations, float sharpness) {
+            return new Prior(
+                    covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)), movedDeviations, sharpness),
+                    covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST), movedDeviations, sharpness));
+        }
+    }
+
+    private final boolean levels;
+    private final LogOddsFilter slow;
+    private final LogOddsFilter quick;
     /**
      * A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. So there only
      * the districts that have moved share a spell, which pools what each has too few readings to show.
@@ -70,26 +103,30 @@ final class Calibrator {
     private volatile float[] shifts = new float[CELLS];
 
     Calibrator(Family family) {
-        firstSpellCell = family == Family.TWO_STATE ? MOVED * KNOTS.length : 0;
-        spellWeight = family == Family.TWO_STATE ? STATE_SPELL_WEIGHT : 1;
+        levels = family != Family.TWO_STATE;
+        Prior prior = levels ? Prior.LEVELS : Prior.STATES;
+        slow = new LogOddsFilter(prior.faults, Profile.DAY_MILLIS / 2);
+        quick = new LogOddsFilter(prior.spells, Profile.HOUR_MILLIS / 10);
+        firstSpellCell = levels ? 0 : MOVED * KNOTS.length;
+        spellWeight = levels ? 1 : STATE_SPELL_WEIGHT;
     }
 
-    /** Corrects a chance of being at least at some edge, given the chance that the sensor's district has moved. */
-    float correct(float chance, long ageMillis, float moved) {
+    /** Corrects a chance of being at least at some edge. */
+    float correct(float chance, Basis basis) {
         float[] cells = shifts;
         float logOdds = logOddsOf(chance);
         int knot = knotBefore(logOdds);
         float along = shareOfSpan(knot, logOdds);
-        float old = oldness(ageMillis);
+        float old = oldness(basis.ageMillis);
         for (int line = 0; line < LINES; line++) {
             int at = line * KNOTS.length + knot;
-            logOdds += share(line, old, moved) * (cells[at] + along * (cells[at + 1] - cells[at]));
+            logOdds += share(line, old, basis) * (cells[at] + along * (cells[at + 1] - cells[at]));
         }
-        return chance + tested(ageMillis) * (Maths.sigmoid(logOdds) - chance);
+        return chance + tested(basis) * (Maths.sigmoid(logOdds) - chance);
     }
 
-    /** Takes an uncorrected chance of being at least at an edge, and whether the next reading was. */
-    void learn(float chance, long ageMillis, float moved, boolean reached, long nowMillis) {
+    /** Takes an uncorrected chance of being at least at an edge, and whether the next reading was. It counts as so many tests. */
+    void learn(float chance, Basis basis, boolean reached, float tests, long nowMillis) {
         if (Math.abs(nowMillis - publishedMillis) >= PUBLISH_MILLIS) {
             publish(nowMillis);
         }
@@ -100,15 +137,15 @@ final class Calibrator {
         }
         int knot = knotBefore(logOdds);
         float along = shareOfSpan(knot, logOdds);
-        float old = oldness(ageMillis);
+        float old = oldness(basis.ageMillis);
         Arrays.fill(shares, 0);
         for (int line = 0; line < LINES; line++) {
-            shares[line * KNOTS.length + knot] = share(line, old, moved) * (1 - along);
-            shares[line * KNOTS.length + knot + 1] = share(line, old, moved) * along;
+            shares[line * KNOTS.length + knot] = share(line, old, basis) * (1 - along);
+            shares[line * KNOTS.length + knot + 1] = share(line, old, basis) * along;
         }
-        float weight = (expected ? THINNING : 1) * Maths.square(tested(ageMillis));
+        float weight = tests * (expected ? THINNING : 1) * Maths.square(tested(basis));
         slow.learn(shares, logOdds, reached, weight);
-        if (firstSpellCell == 0 || moved > 0) {
+        if (levels || basis.moved > 0) {
             for (int cell = 0; cell < CELLS; cell++) {
                 logOdds += shares[cell] * lasting[cell];
             }
@@ -133,8 +170,9 @@ final class Calibrator {
         return Math.clamp((logOdds - KNOTS[knot]) / (KNOTS[knot + 1] - KNOTS[knot]), 0, 1);
     }
 
-    private static float tested(long ageMillis) {
-        return Math.min(1, ageMillis / FRESH_MILLIS);
+    private float tested(Basis basis) {
+        float haste = levels ? 1 + (MOVED_HASTE - 1) * basis.moved : 1;
+        return Math.min(1, haste * basis.ageMillis / FRESH_MILLIS);
     }
 
     /** From 0 for a fresh reading to 1 at the curve's second stride. */
@@ -142,8 +180,11 @@ final class Calibrator {
         return Math.clamp(Maths.log(ageMillis / FRESH_MILLIS) / Maths.log(Curve.STRIDE_MILLIS / FRESH_MILLIS), 0, 1);
     }
 
-    private static float share(int line, float old, float moved) {
-        return ((line & OLD) == 0 ? 1 - old : old) * ((line & MOVED) == 0 ? 1 - moved : moved);
+    private float share(int line, float oldness, Basis basis) {
+        boolean moved = (line & MOVED) != 0;
+        float beforeMove = basis.predatesMove ? 1 : 0;
+        float old = moved && levels ? beforeMove : oldness;
+        return ((line & OLD) == 0 ? 1 - old : old) * (moved ? basis.moved : 1 - basis.moved);
     }
 
     private void publish(long nowMillis) {
@@ -184,11 +225,13 @@ final class Calibrator {
     }
 
     /** Cells shift together: most if their knots are near, and somewhat across lines. They shift further after a move. */
-    private static float[][] covariance(FloatUnaryOperator deviationAt) {
+    private static float[][] covariance(FloatUnaryOperator deviationAt, float movedDeviations, float sharpness) {
         float[] deviations = new float[CELLS];
+        float[] sharpenings = new float[CELLS];
         for (int cell = 0; cell < CELLS; cell++) {
             boolean moved = ((cell / KNOTS.length) & MOVED) != 0;
-            deviations[cell] = deviationAt.apply(KNOTS[cell % KNOTS.length]) * (moved ? 1.5f : 1);
+            deviations[cell] = deviationAt.apply(KNOTS[cell % KNOTS.length]) * (moved ? movedDeviations : 1);
+            sharpenings[cell] = moved ? sharpness * Maths.limit(KNOTS[cell % KNOTS.length], SHARPENED_LOG_ODDS) : 0;
         }
         float[][] covariance = new float[CELLS][CELLS];
         for (int a = 0; a < CELLS; a++) {
@@ -196,7 +239,8 @@ final class Calibrator {
                 int knotsApart = Math.abs(a % KNOTS.length - b % KNOTS.length);
                 int bitsApart = Integer.bitCount((a / KNOTS.length) ^ (b / KNOTS.length));
                 float alike = Maths.exp(-knotsApart / 3f - bitsApart);
-                covariance[a][b] = deviations[a] * deviations[b] * alike;
+                covariance[a][b] =
+                        deviations[a] * deviations[b] * alike + sharpenings[a] * sharpenings[b] * Maths.exp(-bitsApart);
             }
         }
         return covariance;

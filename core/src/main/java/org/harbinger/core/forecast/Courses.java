@@ -39,6 +39,10 @@ final class Courses {
     private static final float SLIGHT_KEPT = 0.7f;
 
     private static final float LEAST_TOLD_SLOPE_CHANCE = 0.9f;
+    /** How far a neighbour's move may differ from this district's, as a share of it. */
+    private static final float NEWS_DOUBT = 0.15f;
+    /** A slope is told within seconds, when an early start still passes for a slow pace. Every hearer would share that error. */
+    private static final float SLOPE_NEWS_DOUBT = 0.4f;
 
     private final List<Course> beam = new ArrayList<>(List.of(new Course(1)));
     private long readMillis;
@@ -258,8 +262,9 @@ final class Courses {
         toldMillis = turnMillis;
         toldSlope = best.isSloping();
         news = null;
+        float doubt = rules.doubtsToldSlopes() && !last.isStep() ? SLOPE_NEWS_DOUBT : NEWS_DOUBT;
         return last.isStep() || best.isSloping()
-                ? last.believed(last.size(), last.variance() + Maths.square(0.15f * last.size()))
+                ? last.believed(last.size(), last.variance() + Maths.square(doubt * last.size()))
                 : Move.step(turnMillis, 0, 0);
     }
 

@@ -18,6 +18,10 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
+    boolean doubtsToldSlopes() {
+        return this == CURRENT;
+    }
+
     /** Whether readings teach anything of moves besides their own district's courses. */
     boolean guardsMoves() {
         return this == CURRENT;

@@ -34,6 +34,9 @@ record Outlook(
     /** What is known of a district's moves goes stale in about this long, so a later reading would tell it anyway. */
     private static final float NOTICE_SECONDS = 100;
 
+    private static final float LEAST_TEST_SECONDS = 0.02f;
+    private static final float MOST_TEST_SECONDS = 5;
+
     /**
      * @param noise the variance of what one reading says of a distance
      * @param clarity how far one reading goes toward telling a move from none
@@ -149,6 +152,16 @@ record Outlook(
                     course.isSloping() || course.turnMillis() > nowMillis - Courses.YOUNG_MILLIS ? course.weight : 0;
         }
         return changing > 0.05f;
+    }
+
+    /**
+     * For how many tests of the {@link Calibrator} a reading stands. While a district changes, its forecasts err together until it is read.
+     * Reads crowd into the districts that are best known, so each counts by the time for which its district went unread.
+     */
+    float testWeight(long nowMillis) {
+        return isChanging(nowMillis)
+                ? Math.clamp((nowMillis - readMillis) / 1000f, LEAST_TEST_SECONDS, MOST_TEST_SECONDS)
+                : 1;
     }
 
     /** The share of the district's forecasts that a reading now is expected to put right. */

@@ -20,16 +20,34 @@ class CalibratorTest {
         for (long end = now + millis; now < end; now += 33) {
             float stated = random.nextFloat(-4, 4);
             boolean reached = random.nextFloat() < Maths.sigmoid(realLogOdds.apply(stated));
-            calibrator.learn(Maths.sigmoid(stated), ageMillis, moved, reached, now);
+            calibrator.learn(Maths.sigmoid(stated), basis(ageMillis, moved), reached, 1, now);
         }
+    }
+
+    private static Calibrator.Basis basis(long ageMillis, float moved) {
+        return new Calibrator.Basis(ageMillis, moved, true);
+    }
+
+    @Test
+    void forecastsFromBeforeAndAfterAMoveAreMendedApartAtTheSameAge() {
+        Calibrator.Basis before = new Calibrator.Basis(MINUTE, 1, true);
+        Calibrator.Basis after = new Calibrator.Basis(MINUTE, 1, false);
+        for (long end = now + MINUTE; now < end; now += 33) {
+            float stated = random.nextFloat(-4, 4);
+            calibrator.learn(Maths.sigmoid(stated), before, random.nextFloat() < Maths.sigmoid(stated + 1), 1, now);
+            calibrator.learn(Maths.sigmoid(stated), after, random.nextFloat() < Maths.sigmoid(2 * stated), 1, now);
+        }
+
+        assertThat(calibrator.correct(Maths.sigmoid(-1), before)).isCloseTo(0.5f, within(0.07f));
+        assertThat(calibrator.correct(Maths.sigmoid(-1), after)).isCloseTo(Maths.sigmoid(-2), within(0.05f));
     }
 
     @Test
     void aSharedErrorOfOldReadingsIsMendedInAMinuteEvenAtOneHalf() {
         test(MINUTE, HOUR, 0, stated -> stated + 1);
 
-        assertThat(calibrator.correct(0.5f, HOUR, 0)).isCloseTo(Maths.sigmoid(1), within(0.05f));
-        assertThat(calibrator.correct(0.5f, 1000, 0)).isCloseTo(0.5f, within(0.01f));
+        assertThat(calibrator.correct(0.5f, basis(HOUR, 0))).isCloseTo(Maths.sigmoid(1), within(0.05f));
+        assertThat(calibrator.correct(0.5f, basis(1000, 0))).isCloseTo(0.5f, within(0.01f));
     }
 
     @Test
@@ -39,8 +57,8 @@ class CalibratorTest {
             test(10_000, HOUR, 0, stated -> stated);
         }
 
-        assertThat(calibrator.correct(Maths.sigmoid(2), HOUR, 1)).isCloseTo(Maths.sigmoid(1), within(0.04f));
-        assertThat(calibrator.correct(Maths.sigmoid(2), HOUR, 0)).isCloseTo(Maths.sigmoid(2), within(0.03f));
+        assertThat(calibrator.correct(Maths.sigmoid(2), basis(HOUR, 1))).isCloseTo(Maths.sigmoid(1), within(0.04f));
+        assertThat(calibrator.correct(Maths.sigmoid(2), basis(HOUR, 0))).isCloseTo(Maths.sigmoid(2), within(0.03f));
     }
 
     @Test
@@ -51,8 +69,8 @@ class CalibratorTest {
             test(10_000, HOUR, 0, stated -> stated + 1);
         }
 
-        assertThat(calibrator.correct(0.5f, HOUR, 1)).isCloseTo(Maths.sigmoid(1), within(0.05f));
-        assertThat(calibrator.correct(0.5f, HOUR, 0)).isCloseTo(0.5f, within(0.05f));
+        assertThat(calibrator.correct(0.5f, basis(HOUR, 1))).isCloseTo(Maths.sigmoid(1), within(0.05f));
+        assertThat(calibrator.correct(0.5f, basis(HOUR, 0))).isCloseTo(0.5f, within(0.05f));
     }
 
     @Test
@@ -64,7 +82,7 @@ class CalibratorTest {
             float moved = random.nextFloat();
             float before = 0;
             for (float logOdds = -12; logOdds < 12; logOdds += 0.1f) {
-                float chance = calibrator.correct(Maths.sigmoid(logOdds), ageMillis, moved);
+                float chance = calibrator.correct(Maths.sigmoid(logOdds), basis(ageMillis, moved));
                 assertThat(chance).isBetween(before - 1e-5f, 1f);
                 before = chance;
             }
