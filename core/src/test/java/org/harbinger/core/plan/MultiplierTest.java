@@ -37,6 +37,17 @@ class MultiplierTest {
     }
 
     @Test
+    void aYoungShardLeavesMoreRoomForLuck() {
+        Multiplier multiplier = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
+        run(multiplier, 4, 200, 8);
+        double young = multiplier.margin();
+
+        run(multiplier, 72, 200, 8);
+
+        assertThat(young).isGreaterThan(multiplier.margin() + 0.003);
+    }
+
+    @Test
     void anAimOutOfReachWindsUpNoFurtherThanTheCeiling() {
         Multiplier multiplier = new Multiplier(Constraint.HOURLY_MISSED, Family.TWO_STATE);
         run(multiplier, 10, 1e6, 0);
