@@ -15,7 +15,7 @@ import org.harbinger.core.advice.Advice;
  * by, so within one of them the sensors that are read stand for those that are not. A shift has a slow part for a network's
  * lasting faults, and a quick one for the spells in which many sensors err alike.
  *
- * <p>Once levels have moved, what matters is not a reading's age but whether it came before the move. A forecast from such a reading
+ * <p>Once continuous levels have moved, what matters is not a reading's age but whether it came before the move. A forecast from such a reading
  * guesses how far the sensor follows, and errs in quite another way than one that has seen it. So those are the two moved lines.
  *
  * <p>It never reverses the order of a sensor's chances, so ranges still agree. Any thread may apply it.
@@ -62,7 +62,7 @@ final class Calibrator {
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
 
     /** How many times further the shifts go after a move. A district's own few readings leave the pace of its levels unsure. */
-    private static final float MOVED_STATE_DEVIATIONS = 1.5f;
+    private static final float MOVED_DISCRETE_DEVIATIONS = 1.5f;
 
     private static final float MOVED_LEVEL_DEVIATIONS = 3;
     /** A move's spread may be too wide or too narrow, which scales the log odds by about this much, up to the next. */
@@ -72,7 +72,7 @@ final class Calibrator {
 
     /** The covariances of the slow and of the quick shifts before any test. */
     private record Prior(float[][] faults, float[][] spells) {
-        static final Prior STATES = of(MOVED_STATE_DEVIATIONS, 0);
+        static final Prior DISCRETE = of(MOVED_DISCRETE_DEVIATIONS, 0);
         static final Prior LEVELS = of(MOVED_LEVEL_DEVIATIONS, SHARPNESS_DEVIATION);
 
         /** A network knows least about its tails, which are an extrapolation. */
@@ -83,7 +83,9 @@ final class Calibrator {
         }
     }
 
+    /** Whether the kind is continuous. Counts move in steps, and were calibrated worse when they were treated as levels. */
     private final boolean levels;
+
     private final LogOddsFilter slow;
     private final LogOddsFilter quick;
     /**
@@ -103,12 +105,12 @@ final class Calibrator {
     private volatile float[] shifts = new float[CELLS];
 
     Calibrator(Family family) {
-        levels = family != Family.TWO_STATE;
-        Prior prior = levels ? Prior.LEVELS : Prior.STATES;
+        levels = family == Family.CONTINUOUS;
+        Prior prior = levels ? Prior.LEVELS : Prior.DISCRETE;
         slow = new LogOddsFilter(prior.faults, Profile.DAY_MILLIS / 2);
         quick = new LogOddsFilter(prior.spells, Profile.HOUR_MILLIS / 10);
-        firstSpellCell = levels ? 0 : MOVED * KNOTS.length;
-        spellWeight = levels ? 1 : STATE_SPELL_WEIGHT;
+        firstSpellCell = family == Family.TWO_STATE ? MOVED * KNOTS.length : 0;
+        spellWeight = family == Family.TWO_STATE ? STATE_SPELL_WEIGHT : 1;
     }
 
     /** Corrects a chance of being at least at some edge. */
@@ -145,7 +147,7 @@ final class Calibrator {
         }
         float weight = tests * (expected ? THINNING : 1) * Maths.square(tested(basis));
         slow.learn(shares, logOdds, reached, weight);
-        if (levels || basis.moved > 0) {
+        if (firstSpellCell == 0 || basis.moved > 0) {
             for (int cell = 0; cell < CELLS; cell++) {
                 logOdds += shares[cell] * lasting[cell];
             }
