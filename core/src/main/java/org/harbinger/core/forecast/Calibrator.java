@@ -61,32 +61,21 @@ final class Calibrator {
 
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
 
-    /** How many times further the shifts go after a move. A district's own few readings leave the pace of its levels unsure. */
-    private static final float MOVED_DISCRETE_DEVIATIONS = 1.5f;
-
-    private static final float MOVED_LEVEL_DEVIATIONS = 3;
     /** A move's spread may be too wide or too narrow, which scales the log odds by about this much, up to the next. */
     private static final float SHARPNESS_DEVIATION = 0.6f;
 
     private static final float SHARPENED_LOG_ODDS = 2.6f;
 
-    /** The covariances of the slow and of the quick shifts before any test. */
-    private record Prior(float[][] faults, float[][] spells) {
-        static final Prior DISCRETE = of(MOVED_DISCRETE_DEVIATIONS, 0);
-        static final Prior LEVELS = of(MOVED_LEVEL_DEVIATIONS, SHARPNESS_DEVIATION);
+    /** A network knows least about its tails, which are an extrapolation. */
+    private static final float[][] FAULTS = covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)), 0);
 
-        /** A network knows least about its tails, which are an extrapolation. */
-        static Prior of(float movedDeviations, float sharpness) {
-            return new Prior(
-                    covariance(logOdds -> 0.3f * (1 + Maths.square(logOdds / RARE)), movedDeviations, sharpness),
-                    covariance(logOdds -> 0.55f * (1 + Math.abs(logOdds) / SUREST), movedDeviations, sharpness));
-        }
-    }
+    private static final float[][] SPELLS = covariance(Calibrator::spellDeviation, 0);
+    private static final float[][] LEVEL_SPELLS = covariance(Calibrator::spellDeviation, SHARPNESS_DEVIATION);
 
     /** Whether the kind is continuous. Counts move in steps, and were calibrated worse when they were treated as levels. */
     private final boolean levels;
 
-    private final LogOddsFilter slow;
+    private final LogOddsFilter slow = new LogOddsFilter(FAULTS, Profile.DAY_MILLIS / 2);
     private final LogOddsFilter quick;
     /**
      * A move of two states takes many readings to recognise, and they would pass for a spell of the whole shard. So there only
@@ -106,9 +95,7 @@ final class Calibrator {
 
     Calibrator(Family family) {
         levels = family == Family.CONTINUOUS;
-        Prior prior = levels ? Prior.LEVELS : Prior.DISCRETE;
-        slow = new LogOddsFilter(prior.faults, Profile.DAY_MILLIS / 2);
-        quick = new LogOddsFilter(prior.spells, Profile.HOUR_MILLIS / 10);
+        quick = new LogOddsFilter(levels ? LEVEL_SPELLS : SPELLS, Profile.HOUR_MILLIS / 10);
         firstSpellCell = family == Family.TWO_STATE ? MOVED * KNOTS.length : 0;
         spellWeight = family == Family.TWO_STATE ? STATE_SPELL_WEIGHT : 1;
     }
@@ -226,13 +213,17 @@ final class Calibrator {
         return ordered;
     }
 
+    private static float spellDeviation(float logOdds) {
+        return 0.55f * (1 + Math.abs(logOdds) / SUREST);
+    }
+
     /** Cells shift together: most if their knots are near, and somewhat across lines. They shift further after a move. */
-    private static float[][] covariance(FloatUnaryOperator deviationAt, float movedDeviations, float sharpness) {
+    private static float[][] covariance(FloatUnaryOperator deviationAt, float sharpness) {
         float[] deviations = new float[CELLS];
         float[] sharpenings = new float[CELLS];
         for (int cell = 0; cell < CELLS; cell++) {
             boolean moved = ((cell / KNOTS.length) & MOVED) != 0;
-            deviations[cell] = deviationAt.apply(KNOTS[cell % KNOTS.length]) * (moved ? movedDeviations : 1);
+            deviations[cell] = deviationAt.apply(KNOTS[cell % KNOTS.length]) * (moved ? 1.5f : 1);
             sharpenings[cell] = moved ? sharpness * Maths.limit(KNOTS[cell % KNOTS.length], SHARPENED_LOG_ODDS) : 0;
         }
         float[][] covariance = new float[CELLS][CELLS];

@@ -155,11 +155,11 @@ record Outlook(
     }
 
     /**
-     * For how many tests of the {@link Calibrator} a reading stands. While a district changes, its forecasts err together until it is read.
+     * For how many tests of the {@link Calibrator} a reading stands. While most of a district moves, its forecasts err together until it is read.
      * Reads crowd into the districts that are best known, so each counts by the time for which its district went unread.
      */
     float testWeight(long nowMillis) {
-        return isChanging(nowMillis)
+        return disturbance > 0.5f && isChanging(nowMillis)
                 ? Math.clamp((nowMillis - readMillis) / 1000f, LEAST_TEST_SECONDS, MOST_TEST_SECONDS)
                 : 1;
     }
