@@ -52,14 +52,15 @@ On `day-independent`, where sensors return one by one, they took 4.19 to 3.96 at
 
 | In the rig | Before | After | Kept |
 |---|--:|--:|---|
-| Quiet places' estimate trusted to 8%, not 17%: air, after the change above | 3.83 | 3.49 | Yes. Its boost had climbed to the ceiling of 10, while those places used 0.71. They now use 0.78, and city-wide listings 0.87. |
+| Quiet places' estimate trusted to 8%, not 17%: air, after the change above | 3.83 | 3.49 | No: see below |
 | The same for bays | 2.72 | 2.67 | No |
 | The same for docks, with the next row and fewer retries | 4.04 | 3.96 | No: the day's use reached 0.98 |
 | A first lost reply is retried only if that is worth its price: bays | 2.72 | 2.69 | No: the sensor would stay suspect for hours |
 | Quiet places' share of a correction leaves out counts: air | 4.15 | 4.14 | No |
 | The hourly boost settles in 15 minutes, not 5: air | 4.15 | 4.10 | No |
 
-The first row is a thinner margin, which the old planner could have had too. It is no better choice of reads.
+We first kept that for air, whose boost climbs to its ceiling while those places use only 0.71. On the first unseen seed, 4101, it made 3.50 contacts and **failed** `quality`: the error of city-wide listings was 0.39%, where 0.38% was allowed.
+The boost probably keeps remote monitors fresh for those totals too. It was only a thinner margin, so we took it out again.
 
 One margin grew. `SavingTest` judges eight hours of a small town, and unrelated changes moved it from 0.91 to 1.00 of its allowance, through one shared event in its first hour. The margin for luck assumed a whole day in which to even that out.
 It now goes by the time for which the shard has run.

@@ -113,7 +113,7 @@ It showed a cost that the cut hid, since there the middle bins of rivers are too
 | Young forecasts calibrated in full where a district has moved | 0.055 | 0.029 | 8.9 | 2,939 |
 | 20 extra reads an hour | 0.022 | 0.047 | 10.0 | 5,113 |
 
-More reads hide the lag, and would use most of the room under the target. The bias is the model's, and is **open**. Our untested guess: a gauge that is read just before its own rise begins is taken for a bystander, and under a budget it is not read again in time.
+More reads hide the lag, and would use most of the room under the target. The bias is the model's, and is **open**. Our untested guess: a gauge that is read just before its own rise begins is taken for a bystander, and under a budget it is not read again in time. [A later look](bug-rising-rivers-lag.md) found other causes.
 
 Bays reject 2.4% of their true matches, where the target is 1%. A storm that fills bays leaves few matches among many taken bays, each with an honest chance of a few percent, and 0.2.0 did no better with twice the reads. On a calm day even the poller misses 2%.
 
