@@ -33,7 +33,7 @@ Our earlier guess, that a gauge read just before its rise is taken for a bystand
 Seed 23 went from 0.053 to 0.024. Contacts moved by 2% at most. The last row's limits came from two tests: the wider deviations were too noisy, and the weights and the prior made the risk of lone spikes too low.
 With the row "Both", air in a storm went from 0.017 to 0.010, and docks from 0.021 to 0.035. So the calibrator's changes are for continuous kinds only.
 
-**What is left.** A replay of the whole product on an unseen seed, 4101, gave 0.049 with the row "Both".
+**What is left.** A replay of the whole product on an unseen seed, 4101, gave 0.040, and 0.049 with the row "Both". We did not run the old code on that seed.
 As the storm leaves, the rig gives 0.029 to 0.040. The lab's gauges fall exactly as they rose, and the model keeps a doubt of 4% about that. We did not remove it, since a real river would not.
 
 **Test.** `CalibratorTest` covers the two lines. `RisingRiversTest` is the expected failure.

@@ -23,7 +23,7 @@ One dropped match was also about an hour's whole tolerance. The planner booked t
 | Give way only if the shard's measured lateness is high | Not run. Its threshold would copy the scorer's, and merging shards would need each one's figure. |
 | A late match keeps its place if it is the only late one, and at least 0.99 sure | **Kept.** One late reply is a lost packet, and several are a slow radio. By the binomial law it adds at most 8% of unverified rows to an answer of five, on any radio. |
 
-By itself, in the replay, that took the least-asked places from 0.87% to 0.21%, all places from 0.35% to 0.28%, failing hours from two to one, and contacts from 5.39 to 5.28. We did not run `day-slow-radio` again.
+By itself, in the replay, that took the least-asked places from 0.87% to 0.21%, all places from 0.35% to 0.28%, failing hours from two to one, and contacts from 5.39 to 5.28. On the held-out gauges and seed 4101, the least-asked places went from 0.50% to 0.24%. We did not run `day-slow-radio` again.
 A shard cannot see another's late matches, so across a shard's edge a lone one may still give way.
 
 **What is left.** Single river hours still fail when matches begin or end. On `day-neighbours`, seed 32, the worst hour held 0.06 of one answer's weight in matches, all from gauges that had just crossed.
@@ -47,6 +47,7 @@ Air spent 0.48 of its 4.38 contacts on sensors that had missed seven tries or mo
 
 The age did little, probably because a sensor that was never read has none. And with many silent sensors every step of 5 s passed for a lull, which sent a scout. We did not measure the last row's two changes apart.
 On `day-independent`, where sensors return one by one, they took 4.19 to 3.96 at the same use. Those runs let the pause grow fourfold. We kept a limit of one extra hour, which is threefold for air, and is easier to state.
+In replays of an unseen seed, 4101, air went from 4.24 to 3.99 with all the changes here, at the same errors.
 
 ## Margins
 
