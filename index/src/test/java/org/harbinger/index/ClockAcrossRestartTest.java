@@ -80,7 +80,7 @@ class ClockAcrossRestartTest {
 
         restart(cluster, 0, -300);
 
-        assertThat(age(cluster)).isLessThan(60);
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
     }
 
     @Test

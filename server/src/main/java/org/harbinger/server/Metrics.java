@@ -26,7 +26,6 @@ import java.util.stream.Stream;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Quality;
 import org.harbinger.api.WireNames;
-import org.harbinger.core.search.TileCache;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.QualitySurvey;
@@ -64,9 +63,9 @@ final class Metrics implements HttpFront.Observer {
         Gauge.builder("harbinger." + name, value).description(description).register(registry);
     }
 
-    void watch(TileCache tiles) {
-        gauge("tiles.bytes", "Memory of the rows that are kept ready to send", tiles::usedBytes);
-        FunctionCounter.builder("harbinger.tiles.built", tiles, cache -> (double) cache.built())
+    void watchTiles(IndexNode node) {
+        gauge("tiles.bytes", "Memory of the rows that are kept ready to send", node::tileBytes);
+        FunctionCounter.builder("harbinger.tiles.built", node, counts -> (double) counts.tilesBuilt())
                 .description("Tiles of 32 rows that were built because they had changed or were not kept")
                 .register(registry);
     }
