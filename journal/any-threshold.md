@@ -76,3 +76,30 @@ One seed cannot tell differences this small from luck.
 | The edge cache | 8 | 8 to 48 | 64 |
 | Sketches for now | 16 | 16 to 32 | 112 |
 | Sketches for later, if a shard is asked | 16 | 16 to 56 | 176 |
+
+## On real servers, the target was missed
+
+Half the city (a million sensors) on three servers of two cores, at 5,000 queries a second in JSON, for 20 s after a warm-up of 40 s. The edge cache (abb85e40) and the sketches (7107b80d) ran in turn on an
+otherwise idle 32-core machine. A cell has the three runs.
+
+| | Edge cache | Sketches |
+|---|--:|--:|
+| `harborline-peak`, queries a core-second | 2,021; 1,988; 2,088 | 1,715; 1,708; 1,831 |
+| `peak-scattered` | 1,137; 1,145; 1,233 | 1,156; 1,093; 1,161 |
+| **Scattered over peak** (target: 70%) | 56%; 58%; 59% | **67%; 64%; 63%** |
+| Scattered, no-wait p99 in ms | 253; 277; 136 | 126; 361; 205 |
+| Scattered, failed of about 100,000 | 0; 0; 0 | **0; 529; 2,143** |
+| Bytes a sensor, peak | 496; 496; 495 | 506; 507; 506 |
+| Bytes a sensor, scattered | 532; 531; 530 | 553; 554; 551 |
+
+**The two columns are not a fair pair.** The scenarios of a run shared the machine, on their own cores. The sketches' runs also had a third trial beside them, about later times, which the older commit cannot run.
+Other work lies between the commits too. So the ratio within a column holds, but this neither shows nor rules out that the usual thresholds got slower, or that scattered ones got faster.
+
+The stage alone gained fourfold, and the servers show far less. No profile was taken, so these are guesses, in the order in which to check them:
+
+1. **Reaching a traced sketch is costly.** After each reading a sensor takes 13 misses under one of only eight locks a shard, and then 64 chances, and more in a continuous value's first two minutes.
+   A 40 s warm-up may not have got past the first round of that. A shard that is asked about many edges could trace at a sensor's second miss.
+2. **A full chance takes about 400 ns,** as one chain of logarithms and exponentials. Working on all of a sketch's points at once would overlap those chains.
+3. **`peak-scattered` differs in more than thresholds.** Its places are spread out, which costs tiles, and it makes about 30% more contacts.
+
+An independent check found sketches of continuous values up to 0.12 from the full forecast, at the very top of the kind's range and just after a reading. That was not followed up.

@@ -75,3 +75,22 @@ A 0.2.0 Java client names `lat` and `lon` whenever it adds a field, and could no
 
 The promise check once saw a rejected row with a probability of 0.1. Printing added a fixed 3e-4 of a step to undo a float's error, which near 0.1 is four floats too many. It now adds
 half a float's last place. A threshold with over four places is also rounded up to four, or a predicted 0.95557 would be shown as 0.9555 under a `confidence` of 0.95555.
+
+## Results
+
+`day-arrival` at a quarter of its size, for a whole day on one seed, passed the `arrival` gate, which pools each kind's leads. It ran without the poller, so `quality` and `slices` were not judged.
+
+| Minutes ahead | Brier score | The last reading's | Calibration | Tails |
+|---|--:|--:|--:|--:|
+| Air: 10; 30; 60 | .0134; .0184; .0224 | .0191; .0255; .0305 | .007; .025; .022 | 0.63; 0.84; 0.83 |
+| Docks: 5; 10; 20 | .0138; .0189; .0273 | .0176; .0252; .0393 | .015; .012; .024 | 0.36; 0.47; 0.72 |
+| Bays: 5; 10; 30 | .0678; .0820; .1155 | .0820; .1027; .1595 | .006; .003; .005 | 1.23; 1.26; **1.61** |
+| Rivers: 30; 60 | .0056; .0080 | .0079; .0116 | .017; .016 | 0.39; 0.20 |
+
+The replay of air alone that first showed the fault now gives .027, .011 and .017, with tails of 0.82, 1.24 and 1.42. So ten minutes got worse there, and is still inside the gate.
+On held-out sources and another day, the forecaster alone went from .042 and 3.18 to .020 and 1.32 an hour ahead.
+
+With every query of `harborline-peak` about a later time, a core answered 1,666, 1,686 and 1,722 a second, against 1,715, 1,708 and 1,831 about now in [the same runs](any-threshold.md).
+The no-wait p99 was 10 to 13 ms against 6 to 7, which is just over its bound.
+
+Values take 1.8 µs a row on a busy core, and a listing works them out twice, once to spread the tracing over turns. Keeping them is the next gain.
