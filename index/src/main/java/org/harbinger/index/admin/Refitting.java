@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Patience;
@@ -122,7 +123,7 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
 
     private CompletableFuture<Reconciliation> refit(Topology held, List<Seen> all) {
         long sensors = all.stream().mapToLong(one -> one.info.getSensors()).sum();
-        boolean shardsLost = all.stream().anyMatch(one -> isForced(held, one.group));
+        boolean shardsLost = ofClosedKinds(held, all).anyMatch(one -> isForced(held, one.group));
         return directory
                 .fenceForRecovery(held, patience())
                 .thenCompose(_ -> forEach(all, one -> fit(held, one, all)))
@@ -181,12 +182,18 @@ record Refitting(Host host, MapCache map, ShardCalls shards, Directory directory
     private static List<Entry> withEmptied(long epoch, Topology seen, List<Seen> all) {
         ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
         Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
-        all.stream()
+        ofClosedKinds(seen, all)
                 .filter(one -> wasEmptied(seen, one) && all.stream().noneMatch(other -> other.covers(one)))
                 .map(one -> one.group.getId())
                 .filter(id -> !recovery.getEmptiedList().contains(id))
                 .forEach(recovery::addEmptied);
         return List.of(Entries.of(cluster));
+    }
+
+    /** The shard of a kind that was added during a local recovery looks like a replacement, but has lost nothing. */
+    private static Stream<Seen> ofClosedKinds(Topology seen, List<Seen> all) {
+        ClosedParts closed = new ClosedParts(seen);
+        return all.stream().filter(one -> closed.includesSomeOf(one.range().getKind()));
     }
 
     /**

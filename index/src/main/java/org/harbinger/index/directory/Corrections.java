@@ -59,8 +59,12 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
         List<Stale> moving = stale.stream()
                 .filter(one -> one.verdict.places() && one.group() != ownerOf(one.verdict))
                 .toList();
+        List<Row> confirmed = verdicts.stream()
+                .filter(verdict -> verdict.fate() == Fate.CONFIRMED)
+                .map(Verdict::row)
+                .toList();
         List<Row> rows = verdicts.stream()
-                .filter(verdict -> verdict.fate() != Fate.STRAYED)
+                .filter(verdict -> verdict.fate() != Fate.STRAYED && verdict.fate() != Fate.CONFIRMED)
                 .map(this::rowAfter)
                 .toList();
         return submit(strays, Stale::group, this::dropStrays)
@@ -68,6 +72,8 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
                 .thenCompose(_ -> copies(placed))
                 .thenCompose(copies -> submit(placed, this::ownerOf, batch -> mend(batch, copies))
                         .thenCompose(_ -> submit(stale, Stale::group, batch -> depart(batch, copies))))
+                .thenCompose(
+                        _ -> directory.finishBelowFloor(confirmed, Recoveries.versionFloor(held.epoch()), patience))
                 .thenCompose(_ -> directory.commit(Step.STEP_RELEARN, rows, patience));
     }
 

@@ -117,6 +117,12 @@ final class DirectoryCalls {
         return commit(command.setVersionFloor(versionFloor).build(), rows, patience);
     }
 
+    /** Finishes intents from before a forced recovery, as only the run that set the version floor may. */
+    CompletableFuture<List<Boolean>> finishBelowFloor(List<Row> rows, long versionFloor, Patience patience) {
+        DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_FINISH);
+        return commit(command.setVersionFloor(versionFloor).build(), rows, patience);
+    }
+
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
     CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
         DirectoryCommand command = DirectoryMachine.fenceCommand(fence);

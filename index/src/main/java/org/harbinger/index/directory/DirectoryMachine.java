@@ -78,7 +78,7 @@ public final class DirectoryMachine implements StateMachine {
                         case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked, command);
                         case STEP_FENCE -> fence(asked.getFence());
                         case STEP_KEEP -> keep(row, asked);
-                        case STEP_FINISH -> finish(row, asked);
+                        case STEP_FINISH -> finish(row, asked, command.getVersionFloor());
                         case STEP_LEAP -> leap(row, asked, command.getVersionFloor());
                         case STEP_RELEARN -> relearn(row, asked);
                         case STEP_UNSPECIFIED, UNRECOGNIZED ->
@@ -222,10 +222,10 @@ public final class DirectoryMachine implements StateMachine {
                 && put(row.toBuilder().setTombstone(asked.getTombstone()));
     }
 
-    private boolean finish(Row row, Row asked) {
+    private boolean finish(Row row, Row asked, long versionFloor) {
         Row.Builder next = row.toBuilder().setEpoch(row.getEpoch() + 1).clearIntent();
         return isUnderWay(row, asked)
-                && row.getEpoch() >= fenceOf(EVERY_KIND).getVersionFloor()
+                && Math.max(row.getEpoch(), versionFloor) >= fenceOf(EVERY_KIND).getVersionFloor()
                 && put(
                         row.getIntent().hasTarget()
                                 ? next.setHome(row.getIntent().getTarget()).clearTombstone()

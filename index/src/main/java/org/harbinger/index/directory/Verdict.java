@@ -25,6 +25,8 @@ record Verdict(
         STRAYED,
         /** The shards are right, and only the row is behind. */
         RELEARNT,
+        /** The shards have carried out the row's intent, and only the row has yet to say so. */
+        CONFIRMED,
         /** The row's intent is carried out. */
         FINISHED,
         /** The best copy is current, but frozen, out of place, or not the only one. */
@@ -48,6 +50,12 @@ record Verdict(
 
         boolean isCopy() {
             return trace.getType() != Trace.Type.TYPE_REMOVED && trace.getType() != Trace.Type.TYPE_MOVED;
+        }
+
+        boolean fulfilsIntentOf(Row row) {
+            return trace.getType() == Trace.Type.TYPE_HELD
+                    && version() == row.getEpoch() + 1
+                    && home().equals(row.getIntent().getTarget());
         }
 
         /** Whether searches find it, once the shards are fitted to their ranges. */
@@ -112,6 +120,8 @@ record Verdict(
         Fate fate;
         if (intends && !row.getIntent().hasTarget()) {
             fate = Fate.REMOVED;
+        } else if (intends && listed.size() == 1 && listed.getFirst().fulfilsIntentOf(row)) {
+            fate = Fate.CONFIRMED;
         } else if (intends && damage.isKind(row.getIntent().getTarget().getKind())) {
             fate = Fate.FINISHED;
         } else if (best == null && removed < last && (rowIsKnown || damage.shardsLost)) {
