@@ -95,7 +95,7 @@ So the test asked for more than is promised. The move now carries a ticket, as o
 
 ## Control seats and local recoveries
 
-These changes follow [a promise that changed](control-seats.md#what-was-given-up). Nobody else has checked them yet.
+These changes follow [a promise that changed](control-seats.md#what-was-given-up). The next section has an independent check of them.
 
 | Test | Change | Strictness |
 |---|---|---|
@@ -107,3 +107,43 @@ These changes follow [a promise that changed](control-seats.md#what-was-given-up
 | Outside check, P62 | It required every answer to be incomplete after the loss of a shard. It now requires that of each answer whose scope had a lost sensor that never changes. | Follows [the local loss](local-recovery.md). It has not been run yet. |
 
 Of `RandomDisastersTest`'s first 24 seeds, seed 10 fails with "no replica of the map is left". Its survivor was being drained, so the test appears to have lost every true copy, [as it once did before](recovery-as-a-state.md#seeds). That was not traced further.
+
+## Changes since 76c36b5f
+
+A third independent check read these changes beside the manual. Its verdicts rest on reading. It did not run the outside check.
+
+### Weaker than before
+
+| Test | Why it is weaker | What would make it strict again |
+|---|---|---|
+| `RandomDisastersTest` | Seed 4 failed, and then its workload and its judge were changed. The test was not wrong. Lost servers gave answers from old data and called them complete, where they used to wait. The new token protects only writers: an app with an unchanged key can miss a sensor, or see its `seq` fall. So the promise is weaker, and guarantees 2 and 5 do not say so. The test also no longer compares the old cluster's numbers with each other. | Only a product that waits. Until then, keep the old form of seed 4 as an expected failure, and keep a second highest `seq` for the old cluster. Seed 10's failure still needs tracing. |
+| `ReturningLostServerTest`, two cases; `WipedSurvivorTest`, the survivor on an old copy | They required that no write at all be acknowledged and then lost. They now write only with the new token, which the old cluster cannot know. | Keep each with the old token, as an expected failure. |
+| Outside check, P61 | The driver now always gives `--old-cluster-stopped`. So nothing there checks the new default, that no sensor is read without it. `SuccessionTest` checks it in simulation. | Recover without the flag, require no contact for a minute, and then give it. |
+| Outside check, P62 | It rightly allows complete answers elsewhere. But it judges only lost sensors that never change, and it has no check of the promise's new half: that answers elsewhere stay complete, and writes there go on. | Count every sensor with no write since the loss. Require `complete` of answers that touch no recovered shard. |
+| `PlacementTest.shouldAnswerEveryQueryWholeWhileServersAreAdded` | It requires six times as many whole answers, which is stricter. But the same loop is the time in which new servers must get three replicas, and that rose from about 10 s to 61 s. It follows a slower start that was chosen. | Also require a first replica on a new server after the first 600 queries. |
+| `ClockAcrossRestartTest` | It is stricter for three servers. A lone server used to keep true ages when its clock was set back, and now must give none, as the manual says. The former expected failure asks only for an age under 60 s, which `NO_AGE` (-1) meets. | In that case, assert `NO_AGE` or the true age by name. |
+| `ArchitectureTest` | The gateway may now use `api`, `wire` and `client`. That is a change of design. | Nothing |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `PushedReadingsTest` | As strict about pushes, with the same seeds and assertions. The test was wrong: the guarantees allow that 503 to a move without a ticket. Fetching the ticket shifts the timing, so seed 3 is no longer the same run. |
+| `PowerCutTest` | As strict. Five servers moved to `ControlSeatsTest`, which asks more of them. |
+| `IdleWitnessesTest` | Stricter. Two cases need no operator and check the data, and recent copies must now wait at every age. |
+| `WipedSurvivorTest`, the other cases; `RecoveryMarkFileTest` | One is stricter, with no operator. The rest tested only the deleted mark. |
+| `RecoveryTokenTest`, `GatekeeperTest` | As strict. They give the new flag. |
+| `CreateLeftOnTest`, `NewAddressTest`, `LoneStartTest` | Stricter. They gain cases. |
+| Outside check, P50 and P54 | Only their words changed, to excuse less. No check changed. |
+| `FailoverTest`, `CallTest`, `LossyNetworkTest` | Stricter. Every answer must be whole within 20 ms, on three sizes of cluster. A bound fell from 60 to 16 ms. An expected failure passes unchanged. |
+| `UnconfirmedReadsTest` | As strict. Its stand-in stalls the new kind of read too. |
+| `BalancerTest`, `ModelCity` | As strict, with the same bounds and one more case. They skip the balancer's rest, so they do not test its length. |
+| `HeapGuardTest` | Unchanged. It failed for a while, and the product was fixed (d53f6d4e). |
+| `ShardSearchTest` and the other tests of `ForecastTime` | As strict. They follow a signature. |
+| `CachedRangesTest` | As strict. The case that went tested the inside of a deleted cache. The bound on reversals is the same, and has one more case. |
+| `RoundTripTest` | As strict. It now loads the older header, which also shows that older exports still load, and expects the new column exactly. |
+| `PayloadsTest` | As strict. The same refusal now comes when the device is made. |
+| `RecoverCommandTest` | Stricter. It is the mend named above. |
+| `BruteForceTest` | As strict. Its plain scan follows a new rule of `top`, and must still agree exactly. |
+| `TouchedPlacesTest`, `SpareRowsTest`, `SensorTableTest`, `RowsTest`, the planted `AgeHalved` | As strict. They ask the same of new structures. |
+| `ApiTest` | As strict. Only the new `POST` of a search is excused from the operator's token. |

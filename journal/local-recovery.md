@@ -49,6 +49,18 @@ Its first form failed on one sensor that lay exactly on a shard's edge, whose qu
 
 `RandomLocalRecoveriesTest` writes, moves and lists small areas all through recoveries that overlap or are interrupted, and judges every complete answer.
 
+## An independent check
+
+`MovesAcrossALossTest` was written by someone else. It loses a partition or one half of a split while sensors move in and out, and may then interrupt the run, cut a server off, or lose another.
+It looks for each sensor at every place where it has been. A write may be undone only if it came before a loss and went to a closed area. It also checks every `seq` and every budget. All 40 seeds that were run passed.
+
+Reading the code found two bugs, whose logic 0.2.0 has too. `IntactShardsTest` failed on both.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| Acknowledged pushes were lost from an intact shard, for 4 of 30 sensors, and the report did not name them. | A partition's survivor had a write's intent and had missed its end. The reconciler carried the intent out again, which drops the reading. | If the only copy is the one that the intent asked for, only the row is finished. |
+| A kind that was added while a partition was recovered made every answer incomplete until `restore --abandon`. | Its new, empty shard looked like the replacement of a lost one. | Only kinds in the scope can have lost a shard. |
+
 ## What is left
 
 - A restore still makes every answer incomplete while it runs, and counts every budget as spent, even if it fills one shard.
@@ -56,3 +68,5 @@ Its first form failed on one sensor that lay exactly on a shard's edge, whose qu
 - The loss keeps the areas of all the shards that were forced, and not only of those that lack sensors.
 - A write that changes a sensor's share of a device waits for the whole recovery, since the shares are counted again after it.
 - A bulk write waits as a whole if one of its rows is closed.
+- If a partition and a shard are both forced, a sensor that had just left that shard is placed again, and so loses the reading that its intact shard had. This is from reading the code.
+- A kind that is added during a recovery of the map still counts as a lost shard if a partition was forced too.
