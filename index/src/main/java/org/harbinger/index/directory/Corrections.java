@@ -55,7 +55,8 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
     CompletableFuture<List<Boolean>> apply(List<Verdict> verdicts) {
         List<Verdict> placed = verdicts.stream().filter(Verdict::places).toList();
         List<Stale> strays = stale(verdicts, fate -> fate == Fate.STRAYED);
-        List<Stale> stale = stale(verdicts, fate -> fate != Fate.STRAYED && fate != Fate.RELEARNT);
+        List<Stale> stale =
+                stale(verdicts, fate -> fate != Fate.STRAYED && fate != Fate.RELEARNT && fate != Fate.CONFIRMED);
         List<Stale> moving = stale.stream()
                 .filter(one -> one.verdict.places() && one.group() != ownerOf(one.verdict))
                 .toList();
