@@ -61,6 +61,8 @@ Reading the code found two bugs, whose logic 0.2.0 has too. `IntactShardsTest` f
 | Acknowledged pushes were lost from an intact shard, for 4 of 30 sensors, and the report did not name them. | A partition's survivor had a write's intent and had missed its end. The reconciler carried the intent out again, which drops the reading. | If the only copy is the one that the intent asked for, only the row is finished. |
 | A kind that was added while a partition was recovered made every answer incomplete until `restore --abandon`. | Its new, empty shard looked like the replacement of a lost one. | Only kinds in the scope can have lost a shard. |
 
+The first form of the first fix removed that only copy by mistake. `IntactShardsTest` caught it, but `RandomLocalRecoveriesTest` passed: it accepts any missing sensor that the cluster owns up to.
+
 ## What is left
 
 - A restore still makes every answer incomplete while it runs, and counts every budget as spent, even if it fills one shard.
