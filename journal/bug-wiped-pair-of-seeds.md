@@ -1,6 +1,6 @@
 # Two wiped servers had only each other as seeds
 
-**Status.** A fix is written, but is not on main. Until it is, burn seed 25000505 fails.
+**Status.** The burn's operator is mended, and an independent reading agreed: it takes the step that the empty server's log asks for.
 
 **How it showed.** On 4ab3827e, that seed left 11 groups on five servers without a leader for minutes: "no answer from index-0, index-1". It had forced a recovery earlier,
 so we first suspected the control seats, local recoveries, the balancer or quorum reads, which were all new. The trace cleared them.
