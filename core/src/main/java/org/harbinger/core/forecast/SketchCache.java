@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * one for the hour ahead. Neither takes memory until it is asked.
  *
  * <p>Any thread may ask. A sketch is made and forgotten only under its slot's lock, so none outlives the reading that it came from.
- * See journal/any-threshcurrent.md.
+ * See journal/any-threshold.md.
  */
 final class SketchCache {
     private static final long TIDY_MILLIS = Profile.HOUR_MILLIS;
