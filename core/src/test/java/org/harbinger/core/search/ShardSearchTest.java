@@ -165,7 +165,7 @@ class ShardSearchTest {
 
     @Test
     void toAnAppThatTakesOnlyVerifiedMatchesALateReplyGivesWayButASpentBudgetDoesNot() {
-        table.setFlag(add(0, 0.0001, 0.99f), SensorTable.CHARGED, true);
+        table.setFlag(add(0, 0.0001, 0.98f), SensorTable.CHARGED, true);
         table.setFullAtMillis(add(0, 0.0002, 0.99f), 1_000_000);
         table.setReading(add(0, 0.0003, 0.99f), 5, 1, 0, 99_000);
         add(0, 0.0004, 0.01f);
