@@ -46,6 +46,7 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 31 | 4d14ec24 | 8103 | 5 | `each,leases:45,mix:150,recovery,mix:60,restore`, `--races`, on eight cores | 23 | | 115 | 19,911 | 44,616 | P18 (1), P36 (1) |
 | 32 | aebadf3b | 8201 | 3 | The same, on six cores | 17 | | 136 | 17,919 | 30,265 | None |
 | 33 | 562e8355 | 8202 | 5 | The same, on six cores | 21 | | 132 | 19,846 | 40,959 | P52 (17) |
+| [34](#run-34-and-the-stages-that-have-not-been-run) | b0854870 | 8203 | 6 | `shard-loss,recovery,mix:90`, `--races`, on eight cores; **stopped in `shard-loss`** | 12 | **4%** | | | | **Not judged.** The driver's log shows P50 (1) and P61 (1). |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -158,6 +159,31 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Open, not traced, and with no test.** |
 | 26 | P77 | Nine sensors were read again after 4.9 s, just after the start, with no core idle. | Probably as in run 14. The author of some fixes judged this row and its neighbours. |
 | 27 | P52 | After a kill of all, 146 pages within 1.5 s were not whole, over 10 s after every server listened. | Probably a lack of CPU, as in runs 14 and 15: no core was idle. |
+
+## Run 34, and the stages that have not been run
+
+Run 34 was meant to check [local recovery](local-recovery.md). **It says nothing about lost data or wrong answers.** The machine lost 14 to 50% of its CPU to its host,
+and the run was stopped to leave the cores to the test suite. That was just after the restore in `shard-loss`, and before the audit that follows it. The checker was never run on the record.
+So the last run with a verdict is 33. These findings come from the logs of the driver and the servers.
+
+| Promise | What was seen | Cause |
+|---|---|---|
+| P50 | With no fault yet, groups lost their leaders, and the cluster took 94 s to become healthy. After one kill it took 83 s. | Probably a lack of CPU: six cold JVMs had no idle core. That was not shown. |
+| P61 | After five of six servers were lost and replaced, nine of 29 groups still had one copy when the driver's 120 s ended. The last got its third after 139 s. | Copying went on steadily from the one survivor, with no idle core. But some groups got their fourth and fifth copies, and were moved for balance, while others had only one. **Open, with no test.** |
+| None | One server deleted its replicas of three abandoned groups six to eight times each, at gaps of about 10 s. | It looks like the repeated deletion in run 25. Not traced. |
+
+The recovery succeeded at its first try, and named 1,340 missing sensors. The lost shards had held 1,397, and the report said that there might be more than it could name. The restore left three of the named ones missing.
+All three belong to groups that the writers keep removing and registering, so they may be newer than the backup. That was not checked.
+
+The run also showed three gaps in the check itself.
+
+| Gap | What was added |
+|---|---|
+| `shard-loss` cannot reach a local recovery on six servers. A shard has five copies, so its loss forces the map too. On five servers, the default, the stage is skipped. | `local-loss` sets `replicas=3` first. It finds searches and writes that succeed while the shard is stuck, and requires them to succeed all through the recovery. |
+| Once a shard is lost, the history lets any sensor be gone, and P62 looks only between the recovery's end and the restore. So a complete answer that lacked sensors during the recovery would pass. | In `local-loss`, every complete answer from the loss to the restore's end must have the sensors that never change. `shard-loss` should get this check too, once it has been tried. |
+| The driver always gave `--old-cluster-stopped` at once, so nothing checked that a new cluster waits for it. | `minority:S` withholds it. No sensor may be read until then, and some must be read within 15 s after it, which shows that spent budgets were not what kept the cluster quiet. |
+
+**Neither stage has been run, nor have their six checks and planted lies.** They are not in the default plan. The next run should be `--servers 6 --plan local-loss,minority:330`, followed by `doctor.py`.
 
 ## What earlier checks saw once
 
