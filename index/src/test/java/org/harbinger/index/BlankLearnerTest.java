@@ -33,23 +33,36 @@ class BlankLearnerTest {
         }
         cluster.sim.network().isolate(cluster.machine("s3"));
         cluster.runSeconds(cutOffSeconds);
+        Topology before = cluster.node("s1").topology();
         List<String> all = cluster.running();
         all.forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s0").disk().wipe();
         cluster.sim.network().heal();
 
-        MapWaits.startAfter(cluster, all, 40);
+        cluster.runSeconds(40);
+        all.forEach(cluster::start);
 
-        assertThat(cluster.node("s3").groups())
-                .as("the set-up")
-                .anyMatch(group ->
-                        group.id() == Topology.MAP_GROUP && group.status().incomplete());
         IndexNode asked = cluster.node("s1");
-        MapWaits.assertWaitsFor(cluster.await(asked.admin().status()), "gone on from s0");
-        MapWaits.goOn(cluster, asked);
+        assertThat(cluster.sim.runUntil(() -> hasBlankMap("s3"), Duration.ofSeconds(1)))
+                .as("the set-up")
+                .isTrue();
+        for (int look = 0; look < 200; look++) {
+            assertThat(cluster.await(asked.admin().status()).problems())
+                    .noneMatch(problem -> problem.action().contains("Put the lost data folders back"));
+            cluster.sim.runFor(Duration.ofMillis(100));
+        }
+        Topology after = cluster.await(asked.admin().currentTopology());
+        assertThat(after.epoch()).isEqualTo(before.epoch());
+        assertThat(after.cluster().getSeqFloor()).isEqualTo(before.cluster().getSeqFloor());
         cluster.await(asked.admin().drain("s2", false));
         cluster.settle();
         cluster.assertHolds(sensors);
+    }
+
+    private boolean hasBlankMap(String server) {
+        return cluster.node(server).groups().stream()
+                .anyMatch(group ->
+                        group.id() == Topology.MAP_GROUP && group.status().incomplete());
     }
 
     private boolean hasMap(String server) {
