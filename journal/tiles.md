@@ -7,7 +7,8 @@ answer. They copied a sensor's id, place and reading out of the table, and turne
 32 neighbours at a time and gained about a fifth, but only for default JSON listings, on a second path beside the usual one.
 
 **The outcome is smaller than we hoped.** Labelling costs half as much, and encoding a quarter less when the text is in the processor's cache. When the text must come from
-memory, encoding gains about a tenth. In a whole server that is about 5% of the query threads' time, for 110 to 120 more bytes a sensor, which include the new forecast cache.
+memory, encoding gains about a tenth. In one server of 500,000 sensors that is about 5% of the query threads' time, for 110 to 120 more bytes a sensor, which include the new forecast cache.
+**[One later profile of the whole city](speed-after-tiles.md) shows no net gain:** encoding and building tiles lost what labelling gained.
 The budget of 130 µs and the target of 40,000 queries a second are both missed.
 
 ## The design
@@ -121,13 +122,12 @@ Each rate lasted 6 to 10 s. Lucene's answers were 72 kB, and ours 56. No promise
 | 0.2.0 | 337 | 93 | 43 | 21 | 14 | 13 | 7 | 393 |
 | "After" | 319 | 89 | 36 | 22 | 14 | 10 | 10 | 522 |
 
-**This may show a loss that we have not explained.** [An earlier comparison](speed-beside-0.2.0.md) on this seed had 0.2.0 at about the same 1,933, and the code before tiles at 2,270 to 2,444. It had default heaps and eight client threads.
-The profile above does not point at tiles, but it has one server, so it leaves out replication, and twelve cores that share one memory. To settle it, run 76c36b5f, bf3c3b4a (just before tiles) and 953696db
-in turn with these flags.
+[An earlier comparison](speed-beside-0.2.0.md), with default heaps and eight client threads, had the code before tiles at 2,270 to 2,444, which suggested a loss of a sixth.
+[Three runs of each with the same settings](speed-after-tiles.md) put **the loss at about 7%**, for all the changes of those days together, though the ranges overlap. Nearly half of it is the compiler and the collector.
 
 ## What is next
 
-1. That possible loss.
+1. [That loss](speed-after-tiles.md), and whether keeping the text pays.
 2. Work outside the query threads is 170 µs at 12,000 a second, which is more than the whole budget.
 3. HTTP and coordination are 75 µs against a floor of 11, with no method over 2 µs.
 4. A query leaves 15 kB of garbage. The largest parts are the scopes of city-wide counts (2.3 kB), building tiles (about 2) and the encoder's order of rows (1.2). The collector's own threads take 10 µs a query.
