@@ -43,7 +43,7 @@ Each version missed the no-wait bound once. The earlier code did so on a busy ho
 | `background` | 3; 4; 3 | 2; 6; 5 | +2 |
 | Whole servers | 442; 547; 465 | 487; 551; 499 | +34 |
 
-Only the compiler and the collector are outside the earlier range, and together they are nearly half of the loss. The compiler's part may end once a server is warm, but we did not run long enough to see that.
+Only the compiler and the collector are outside the earlier range in every run, and together they are nearly half of the loss. The compiler's part may end once a server is warm, but we did not run long enough to see that.
 Tiles are the likely cause of the collector's part, since the live heap grew by a third.
 
 ## Where the query threads' time goes
