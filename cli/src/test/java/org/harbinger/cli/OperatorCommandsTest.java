@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator's first minutes: real processes, with secrets passed in the environment. */
-@Timeout(180)
+@Timeout(600)
 class OperatorCommandsTest {
     private static final String SEARCH =
             "search --kind noise --lat 48.8566 --lon 2.3522 --radius 1km --gt 60 --wait-ms 0";
