@@ -166,6 +166,10 @@ Run 34 was meant to check [local recovery](local-recovery.md). **It says nothing
 and the run was stopped to leave the cores to the test suite. That was just after the restore in `shard-loss`, and before the audit that follows it. The checker was never run on the record.
 So the last run with a verdict is 33. These findings come from the logs of the driver and the servers.
 
+Its record was judged afterwards. Before the restore, only limits on time were broken: P27 to P29, P50, P61 and P75. From 35 s after the restore began there were also alarms of P4, P10, P11, P13, P15, P19, P20 and P24.
+The run had been stopped before the audit that tells the checker what a restore brought back. The three sensors that we looked up were rows of the backup, so those alarms are probably false, but the rest were not traced.
+The three sensors that stayed missing were not in the backup.
+
 | Promise | What was seen | Cause |
 |---|---|---|
 | P50 | With no fault yet, groups lost their leaders, and the cluster took 94 s to become healthy. After one kill it took 83 s. | Probably a lack of CPU: six cold JVMs had no idle core. That was not shown. |
