@@ -363,7 +363,7 @@ describe("the map page", { timeout: 300_000 }, () => {
   it("shows a search's answer on the API page as plain text", async () => {
     const docs = await browser.newPage();
     await docs.goto(`${demo.servers[0].url}/docs.html`);
-    await docs.locator(".opblock-summary", { hasText: "/v1/search" }).click();
+    await docs.locator(".opblock-get", { hasText: "/v1/search" }).click();
     await docs.getByRole("button", { name: "Try it out" }).click();
     await docs.locator("[data-param-name=kind] input").fill("bike-dock");
     await docs.locator("[data-param-name=gte] input").fill("5");
