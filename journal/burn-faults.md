@@ -26,11 +26,11 @@ and reads in between. All five promises are then checked as usual. `RandomRecove
 
 **Left out.** A lone server loses its disk only in a disaster. The steps of `backup`, `restore` and a seedless `--create` are the lab's copy of the commands', not their code. A proxy that hides a hang-up needs the HTTP front, and is in
 `RandomWritesTest`. No lost server starts while a recovery runs, or after its cluster was given up.
-For the runs from 11000001 on, none did beside another bad disk either. That is drawn again, so a few seeds in a thousand fail on [a known issue](bug-wiped-survivor.md).
+For the runs from 11000001 on, none did beside another bad disk either. That is drawn again, so a few seeds in a thousand fail on [a known issue](bugs/wiped-survivor.md).
 
-**One check was replaced.** Sensors had to average 15 contacts an hour, less 260 s for each recovery. Since [a lost ledger counts as armed](bug-forgotten-arm.md), a recovery or a restore costs 780 s, and sound runs with several fell short.
+**One check was replaced.** Sensors had to average 15 contacts an hour, less 260 s for each recovery. Since [a lost ledger counts as armed](bugs/forgotten-arm.md), a recovery or a restore costs 780 s, and sound runs with several fell short.
 The average now allows that, and is unchanged for a seed with none. Besides, no sensor that answers may wait over 780 s of health, which nothing checked before. On 60 seeds with
-[the bug](bug-idle-shard-time.md) that the old rule found, each of the two rules failed 15.
+[the bug](bugs/idle-shard-time.md) that the old rule found, each of the two rules failed 15.
 
 An independent check read the change, and found the average **weaker** for every seed with a recovery: its floor falls from 14.1 to 12.2 contacts an hour with one, from 12.2 to 6.6 with three, and to nothing with six.
 The limit followed a real rise in the product's cost. The rule on waits is stricter for single sensors, but does not make up for it: a read every 779 s passes, its clock starts again at each recovery,
@@ -42,30 +42,30 @@ But 780 s for each was added up where they overlapped or passed the end, and 9 o
 
 | Code | Seeds | Result |
 |---|---|---|
-| e77f0185 | 6000001 to 6000120, old faults | 119 passed. 6000049: [idle shard time](bug-idle-shard-time.md). |
-| e77f0185 with the new faults | 10000001 to 10000060 | 24 passed. 15 had too few contacts, as above. 10000011: [a leader without snapshots](bug-leader-without-snapshots.md). Five had a server that never joined, since the operator emptied it and left it stale seeds. In those with a restore the checker did not yet know that a restored reading gets a new number. |
-| The same, with those fixes | The same 60 | 10000017: [a request during a write-off](bug-request-during-write-off.md). 10000049: the operator replaced no server of a cluster that had grown to three. Restored numbers as before. |
+| e77f0185 | 6000001 to 6000120, old faults | 119 passed. 6000049: [idle shard time](bugs/idle-shard-time.md). |
+| e77f0185 with the new faults | 10000001 to 10000060 | 24 passed. 15 had too few contacts, as above. 10000011: [a leader without snapshots](bugs/leader-without-snapshots.md). Five had a server that never joined, since the operator emptied it and left it stale seeds. In those with a restore the checker did not yet know that a restored reading gets a new number. |
+| The same, with those fixes | The same 60 | 10000017: [a request during a write-off](bugs/request-during-write-off.md). 10000049: the operator replaced no server of a cluster that had grown to three. Restored numbers as before. |
 | 402abf57, with those fixes | 10000061 to 10000260 | 86 passed, and 114 failed only on the checker of numbers, whose examples were all restored ones |
-| The same, with zones. A private copy of the checker passed over numbers above 10^12 that no contact had. | 10000261 to 10000660 | 398 passed. 10000362: [a survivor outside the map](bug-survivor-outside-the-map.md). 10000593: [a wiped survivor](bug-wiped-survivor.md), which is open. |
-| 4acad6b5, that private checker, and a private plan with a disaster in most episodes, on 3 to 7 servers | 11000001 to 11000120 | 117 passed. 11000068: [a moved server that waits](bug-moved-server-waits.md). 11000118: [two that moved without a map](bug-moved-servers-without-map.md). 11000095: the lab's writes, which carried no token, were saved by a cluster without a map that the operator then gave up. All three pass since. |
+| The same, with zones. A private copy of the checker passed over numbers above 10^12 that no contact had. | 10000261 to 10000660 | 398 passed. 10000362: [a survivor outside the map](bugs/survivor-outside-the-map.md). 10000593: [a wiped survivor](bugs/wiped-survivor.md), which is open. |
+| 4acad6b5, that private checker, and a private plan with a disaster in most episodes, on 3 to 7 servers | 11000001 to 11000120 | 117 passed. 11000068: [a moved server that waits](bugs/moved-server-waits.md). 11000118: [two that moved without a map](bugs/moved-servers-without-map.md). 11000095: the lab's writes, which carried no token, were saved by a cluster without a map that the operator then gave up. All three pass since. |
 | The new oracles, and a private plan of suspends and wrong clocks | 12000002 to 12000080, even | 37 passed. 12000022, 12000032 and 12000046 showed wrong ages or times: two were a step back of a clock that hid a suspend, and in one most servers had started wrong. See [the oracles](oracles.md). |
 | The new oracles | 10700024 | Failed the average of contacts alone. Its two servers were healthy for 1,830 s, and its three rests need 2,340 s, which pass only while a shard has a leader. No sensor waited too long, and the limit was left as it is. [Traced](#false-alarms). |
 | An early form of the oracles | 10600014 | Listed a sensor out of scope during a restore. [Traced](#false-alarms). |
-| 636254f8, with the new oracles | 10001001 to 10001150 | 148 passed. 10001138: [a voter without snapshots](bug-voter-without-snapshots.md). 10001135: one of two servers was suspended for 8 s while the other's clock was wrong, and then gave ages 8 s too young. That one is not fixed here. |
-| c081d1c4 | 10003001 to 10003300 | 299 passed. 10003261: [a lone server that never elects](bug-lone-server-never-elects.md). |
-| With the first fixes to clocks, without the excuse for half of the clocks, and with the stricter average. A private plan with most faults on clocks. | 14000001 to 14000060 | 57 passed. 14000009 and 14000016: [a lone server's hidden suspend](bug-ages-after-wrong-clocks.md). 14000056: [the check looked too late](oracles.md#what-is-excused). |
+| 636254f8, with the new oracles | 10001001 to 10001150 | 148 passed. 10001138: [a voter without snapshots](bugs/voter-without-snapshots.md). 10001135: one of two servers was suspended for 8 s while the other's clock was wrong, and then gave ages 8 s too young. That one is not fixed here. |
+| c081d1c4 | 10003001 to 10003300 | 299 passed. 10003261: [a lone server that never elects](bugs/lone-server-never-elects.md). |
+| With the first fixes to clocks, without the excuse for half of the clocks, and with the stricter average. A private plan with most faults on clocks. | 14000001 to 14000060 | 57 passed. 14000009 and 14000016: [a lone server's hidden suspend](bugs/ages-after-wrong-clocks.md). 14000056: [the check looked too late](oracles.md#what-is-excused). |
 | With that fixed, and the usual plan | 10003301 to 10003500 | 199 passed. 10003432 is a false alarm, below. |
-| With the checker's rule for restores, and the private plan | 14000061 to 14000160 | 99 passed. 14000137: [three wrong clocks](bug-wrong-peer-denies-suspend.md). |
+| With the checker's rule for restores, and the private plan | 14000061 to 14000160 | 99 passed. 14000137: [three wrong clocks](bugs/wrong-peer-denies-suspend.md). |
 | With that fixed, and the private plan | 14000137, and 14000161 to 14000360 | All 201 passed. |
 | The same, with the usual plan | 10003501 on, stopped before the end of 400 and so not counted | The last failure was 10003673. It, 10003543 and 10003587 failed the average alone, as [10700024](#false-alarms) did. |
-| 902762ad | 10004001 to 10004400 | 399 passed. 10004380: [a split onto one server](bug-split-onto-one-server.md). |
+| 902762ad | 10004001 to 10004400 | 399 passed. 10004380: [a split onto one server](bugs/split-onto-one-server.md). |
 | 00dce6fa | 10004401 to 10004700 | 296 passed. 10004564, 10004639 and 10004677 failed the average alone, and do so on 902762ad too; they were not traced. 10004533 is [below](#false-alarms). |
 | 0816ab54 | 10004701 to 10005200 | 495 passed. 10005049 failed the average alone. 10005048 had sensors unread for up to 822 s, and was not traced. 10004832, 10005055 and 10005069 are [below](#false-alarms). |
-| 0816ab54 | 20900003 alone | Failed: [a lone server whose clock went back while it was off](bug-ages-after-wrong-clocks.md), which is open. |
+| 0816ab54 | 20900003 alone | Failed: [a lone server whose clock went back while it was off](bugs/ages-after-wrong-clocks.md), which is open. |
 | 721742de | 10005201 to 10005450 | All 250 passed. |
-| Builds before 2c43b72d | From 20900001 on, in small batches | Restored blank models had lost their version, and 20900017 showed [an unsaved founder](bug-unsaved-founder-strands-shard.md). Both are fixed. |
-| 2c43b72d | 10006001 to 10007500 | 1,492 passed. 10006755: [a group that was never founded](bug-half-founded-group.md), since fixed. 10006636, 10006741, 10006865 and 10007451 failed the average alone, and were not traced. 10006394 and 10006438 are [below](#false-alarms), and 10006705 failed as the second did. |
-| 8d93ad75 | 10008001 to 10009500 | 1,487 passed. 10008824 and 10009144 had [ages too young](bug-ages-after-wrong-clocks.md) after a server with no other to ask had started with a wrong clock. 10009373 ended with the map [waiting for the operator](bug-power-cut-needs-operator.md) after a wipe; why it waited was not traced. 10008466 and 10009153 failed with the messages of [10006438](#false-alarms). 10008512 and 10009036 had a sensor unread for 829 and 782 s. 10008030, 10008559, 10008779, 10008799, 10009213 and 10009304 failed the average alone. Those last ten were not traced. |
+| Builds before 2c43b72d | From 20900001 on, in small batches | Restored blank models had lost their version, and 20900017 showed [an unsaved founder](bugs/unsaved-founder-strands-shard.md). Both are fixed. |
+| 2c43b72d | 10006001 to 10007500 | 1,492 passed. 10006755: [a group that was never founded](bugs/half-founded-group.md), since fixed. 10006636, 10006741, 10006865 and 10007451 failed the average alone, and were not traced. 10006394 and 10006438 are [below](#false-alarms), and 10006705 failed as the second did. |
+| 8d93ad75 | 10008001 to 10009500 | 1,487 passed. 10008824 and 10009144 had [ages too young](bugs/ages-after-wrong-clocks.md) after a server with no other to ask had started with a wrong clock. 10009373 ended with the map [waiting for the operator](bugs/power-cut-needs-operator.md) after a wipe; why it waited was not traced. 10008466 and 10009153 failed with the messages of [10006438](#false-alarms). 10008512 and 10009036 had a sensor unread for 829 and 782 s. 10008030, 10008559, 10008779, 10008799, 10009213 and 10009304 failed the average alone. Those last ten were not traced. |
 
 A wide seed costs 15 CPU-seconds, and cost 9 to 11 before the new oracles, on a machine with three times more work than cores.
 

@@ -19,7 +19,7 @@ The map has them all too. It spreads them, and stands in for a damaged `server` 
 | The founder draws it | Two servers with `--create`, or one that tries again after a crash, would draw two. Before, both were harmless. |
 | **The sum of the founders' folder ids** | As random, and the same for every try |
 
-An empty folder joins [only the cluster of its seeds](bug-wiped-joins-earlier-cluster.md).
+An empty folder joins [only the cluster of its seeds](bugs/wiped-joins-earlier-cluster.md).
 
 Released folders have no id. **All count as cluster 1**, which needs no agreement and no step. Drawing an id at the upgrade would not tell two of them apart either,
 since a folder that has not been upgraded would have to be let in by both. So two clusters that 0.1.0 created with one set of credentials still cannot be told from each other, but can from any later one.

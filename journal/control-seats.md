@@ -67,7 +67,7 @@ Of the 43 seeds with five servers or more, 39 needed no step in the last run, so
 | 20000019 | Forced | Two voters of five were destroyed, and all lost power 0.15 s later. The seed also has a wait, which was not traced. |
 | 20000041 | Forced | Two were destroyed, and a third lost power 1.5 s later. Seed 20000029 did the same in the first run, after 0.8 s. |
 | 20000007 | Told the map to go on | A power cut wiped one of three voters. Changed since, as above. |
-| 20000037 | Gave new seeds, twice | A wiped server's command line named only servers that were gone. It [must not join whoever calls](bug-wiped-joins-earlier-cluster.md). |
+| 20000037 | Gave new seeds, twice | A wiped server's command line named only servers that were gone. It [must not join whoever calls](bugs/wiped-joins-earlier-cluster.md). |
 
 The forced ones were traced on the first run's build. They are three failures in one group of five before the dead can be dropped. If the restarted disk is an old copy, those three may have held a write alone, so no safe rule goes on there.
 It would take seven voters. The recovery loses nothing if the disks are good, and is now [local](local-recovery.md) unless the map is among the groups.

@@ -1,6 +1,6 @@
 # Only the operator creates a cluster without seeds
 
-**The problem.** A server with `--create` and no seeds cannot tell its first start from a start on a new disk. [The last fix](bug-create-left-on.md) left a file, `created-NAME`,
+**The problem.** A server with `--create` and no seeds cannot tell its first start from a start on a new disk. [The last fix](bugs/create-left-on.md) left a file, `created-NAME`,
 beside the credentials. But a machine that is rebuilt loses that file together with its data, since its credentials are copied in again. An independent check showed this on three real servers.
 After a power cut the rebuilt founder was up first. It answered `complete: true` with none of 120 sensors, and acknowledged five writes that the real cluster never had.
 The file also forced the systemd unit to keep the credentials writable.
@@ -24,7 +24,7 @@ The file also forced the systemd unit to keep the credentials writable.
 `--create` with seeds stays, since there another server vouches that no cluster exists. `demo` and `trial` use the request for every size, and a demo that carries on from its folder never sends it.
 The burn now leaves `--create` on for every founder, and relies on the product's rule.
 
-**What was given up.** The file also named the founder's cluster, so that on a new disk it joined [no earlier cluster](bug-wiped-joins-earlier-cluster.md) with the same credentials. Now it joins the first that calls, as every
+**What was given up.** The file also named the founder's cluster, so that on a new disk it joined [no earlier cluster](bugs/wiped-joins-earlier-cluster.md) with the same credentials. Now it joins the first that calls, as every
 other server without seeds always has. The alternative was to join nobody without seeds. That is safer beside a forgotten cluster which has the same credentials and still calls the same name and address.
 But every cluster that grew from the tutorial would then stay a server short after losing that disk, until someone changed its command line. The manual says to give every server seeds, and each cluster its own credentials.
 

@@ -52,8 +52,8 @@ cluster has, not with a guess, they protect existing sensors, and an option over
 ## What is given up
 
 A new sensor's last cell that was cut, as `2.3511` to `2`, loads again, as in 0.1.0. The same bytes are a station on the
-Greenwich meridian. [ragged-rows](bug-ragged-rows.md) measured the trade: the old rule stored none of 8,573 cuts, but
-refused the last row of 342 of 600 whole files, which [a later fix](bug-whole-last-row-refused.md) lessened. Whole files are far more common than cut ones.
+Greenwich meridian. [ragged-rows](bugs/ragged-rows.md) measured the trade: the old rule stored none of 8,573 cuts, but
+refused the last row of 342 of 600 whole files, which [a later fix](bugs/whole-last-row-refused.md) lessened. Whole files are far more common than cut ones.
 
 ## A closed station in a history
 

@@ -10,11 +10,11 @@ The reference gateway of 0.2.0 took any JSON object with a `value`, and judged i
 | `{"value": 7, "status": "defekt"}` | Verified: the word lists are English |
 | `{"value": 412, "state": "412 µg/m³"}` | Paid for and dropped, as an HTTP error, just when the air is worst |
 | `{"value": 7, "name": "Market 3"}` | Dropped at every read, as the third of March |
-| A stored sample from a clock that is ahead | [Verified](bug-clock-offset-verifies-stored-sample.md) |
+| A stored sample from a clock that is ahead | [Verified](bugs/clock-offset-verifies-stored-sample.md) |
 
-The journal shows that more words would not have ended it. [Negated status](bug-negated-status-verified.md), [negated key](bug-negated-key-verified.md),
-[unavailable](bug-unavailable-key-verified.md), [unresponsive](bug-unresponsive-key-verified.md) and
-[unavailable with a reason](bug-unavailable-with-reason-verified.md) are five fixes in a row, each found by attacking the one before.
+The journal shows that more words would not have ended it. [Negated status](bugs/negated-status-verified.md), [negated key](bugs/negated-key-verified.md),
+[unavailable](bugs/unavailable-key-verified.md), [unresponsive](bugs/unresponsive-key-verified.md) and
+[unavailable with a reason](bugs/unavailable-with-reason-verified.md) are five fixes in a row, each found by attacking the one before.
 And the operator saw nothing but "No usable reply" in the gateway's log.
 
 ## The choice
@@ -26,14 +26,14 @@ Only the chosen design was built. The others were rejected by argument:
 
 | Option | Why not |
 |---|---|
-| Learn from an undeclared reply, but do not verify it | A `0` beside `"bikes_valid": false` is [learnt, and rejects the dock](bug-bikes-invalid-learnt.md). That is a wrong answer too. |
+| Learn from an undeclared reply, but do not verify it | A `0` beside `"bikes_valid": false` is [learnt, and rejects the dock](bugs/bikes-invalid-learnt.md). That is a wrong answer too. |
 | Allow harmless members such as `name` and `unit` | It is a word list again, and `unit` is not harmless: the gateway does not know the kind's. |
 | With a `value_path`, ignore the standard members too | Simpler to say. But the quickest upgrade is `--value-path /value --measures-on-request`, and a dock that says `"is_renting": false` would then verify. They keep their meaning. A `time` that is no date is the exception, since many devices put an uptime there. |
 | With `measures_on_request`, ignore the time | A time from ten minutes ago says that the declaration is wrong or the clock is. Neither can be told from the other, so it does not verify, and `status` says why. A time that is ahead says nothing against the declaration. |
 | `in_service_path` for booleans only | Then `"status": "defekt"` could only be ignored. `in_service_value` covers statuses, error codes and negative flags with one comparison. |
 
 The patterns for cache headers stay. `X-Cache` has no standard, but they can only stop a value from verifying, and without them
-[known replies](bug-gateway-misreads-keys.md) would verify again.
+[known replies](bugs/gateway-misreads-keys.md) would verify again.
 
 A vendor's whole status object is often over 1,024 bytes, so the limit for HTTP is now 65,536.
 

@@ -5,7 +5,7 @@ The check lasted half an hour.
 
 ## What broke
 
-Two stories lose an acknowledged write inside the stated fault model. Both failed at their first run, and are now fixed. [bug-survey-out-of-date](bug-survey-out-of-date.md) tells them.
+Two stories lose an acknowledged write inside the stated fault model. Both failed at their first run, and are now fixed. [bug-survey-out-of-date](bugs/survey-out-of-date.md) tells them.
 They came from asking of each sentence in the safety argument *when* it is true. The argument treats the answers to a survey as if they were given at one moment, and they are not.
 
 ## What held in the simulation

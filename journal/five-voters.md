@@ -22,7 +22,7 @@ A fence on the disk is not enough, since that disk may be the next to go bad. So
 
 ## What we got wrong: answers are not simultaneous
 
-The first version that landed let a group of five have two bad disks, and its argument treated a survey as one moment. An independent check lost an acknowledged write in [two ways](bug-survey-out-of-date.md), every time:
+The first version that landed let a group of five have two bad disks, and its argument treated a survey as one moment. An independent check lost an acknowledged write in [two ways](bugs/survey-out-of-date.md), every time:
 
 1. B answers the survey, and then acknowledges a write. Leader A commits it with E's forgotten acknowledgement, is wiped, and answers that it has nothing. Nobody is silent, so there is no fence, and the bar lacks the write.
 2. B confirms its fence, is wiped, and ends its own survey before the others have a fence to adopt. E then counts B's first answer.

@@ -13,7 +13,7 @@ So `HeldUpLimitsTest` runs the same server with `Levers`, which hold its handler
 | Full readers | Pages that nobody reads, on one loop | 200 |
 | Pins | 13,000 listings over up to 32 shards | A 16th of the heap |
 | Unfinished handshakes | Silent connections from two loopback addresses | A third more |
-| Large searches' half | As the searches above | It [found a bug](bug-waiting-searches-heap.md) |
+| Large searches' half | As the searches above | It [found a bug](bugs/waiting-searches-heap.md) |
 | `app_reads_per_hour` | The app is given a debt of 29 reads a sensor, and then of 60 | No discount |
 
 **What these do not show.** Running up a debt takes 15,000 reads that the planner thinks worth making. With the clock skipped ahead it made about 120 a second, so the debt is planted; `RationingTest` earns and repays one on a virtual clock.

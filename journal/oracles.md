@@ -26,11 +26,11 @@ Thousands of seeds had passed on a release with over a hundred bugs, because not
 - Ages, while a server that could not have known keeps a wrong time: one of fewer than three, or one that started wrong. Seeds showed a lone server understating ages by 6 s after a start 5.5 s ahead, and by minutes
   with the only other server down. Nothing tells such a server the time.
   Seed 10900026 added half of the servers being wrong at once: two of three clocks jumped 48 s and 53 s ahead together, which is just how a suspend looks. Ages were then 6 s too young, and the servers
-  stayed 48 s ahead after both clocks were set right. An independent check found that excuse far wider than its reason. It is gone, and [the servers were fixed](bug-wrong-peer-denies-suspend.md).
+  stayed 48 s ahead after both clocks were set right. An independent check found that excuse far wider than its reason. It is gone, and [the servers were fixed](bugs/wrong-peer-denies-suspend.md).
   A wrong time stays excused while every server is paused: in seed 14000056 a lone one that had started 8 s behind answered as it woke, before the check next looked.
 - A removed sensor in an answer, if a restore ended after its removal began. The manual says that it comes back.
 - An armed sensor's reports between the lowering of its budget and the next probe that it hears, against the new budget only. With a budget lowered to 1, seed 10500032 had the report by which the sensor learnt that its
-  arm was dropped, and then a read, which [could have waited](bug-lowered-budget.md) and now does. In seed 10600052 its gateway was cut off, and it made two. It was keeping to terms that it had taken before, and nothing could reach it sooner.
+  arm was dropped, and then a read, which [could have waited](bugs/lowered-budget.md) and now does. In seed 10600052 its gateway was cut off, and it made two. It was keeping to terms that it had taken before, and nothing could reach it sooner.
 
 ## Seed 7100016
 

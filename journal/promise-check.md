@@ -40,7 +40,7 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 25 | 2c43b72d | 6403 | 3 | Default; **gave up in the second `mix:200`** | 24 | 26% | 185 | 26,777 | 38,242 | P36 (1,185), **P50 (2)**, P54 (1) |
 | 26 | 8d93ad75 | 6405 | 5 | Default | 33 | 24% | 309 | 36,030 | 47,444 | P36 (1,173), **P55 (2)**, P77 (9) |
 | 27 | 8d93ad75 | 6406 | 3 | Default | 30 | 21% | 319 | 33,449 | 37,363 | P36 (814), P52 (146) |
-| 28, [to trace P36](bug-cancel-through-former-gateway.md) | a22198db | 6302 | 3 | `calm:600,storm:1200,storm:1200`, `--load 0.2`, on four cores | 51 | | 2 | | | P36 (1,962 as listed; 7 of the narrower checks) |
+| 28, [to trace P36](bugs/cancel-through-former-gateway.md) | a22198db | 6302 | 3 | `calm:600,storm:1200,storm:1200`, `--load 0.2`, on four cores | 51 | | 2 | | | P36 (1,962 as listed; 7 of the narrower checks) |
 | 29, started by the author of some fixes, as were the next two | 351d1a85 | 8101 | 3 | `each,leases:60,mix:150,recovery,mix:60,restore,mix:100` | 17 | | 178 | | | P36 (597 as listed), P43 (64) |
 | 30 | 51cc9af7 | 8102 | 5 | `each,leases:45,mix:200,recovery,mix:120` | 22 | | 130 | 21,329 | 33,152 | P36 (729 as listed), P43 (156), P52 (62), P75 (1) |
 | 31 | 4d14ec24 | 8103 | 5 | `each,leases:45,mix:150,recovery,mix:60,restore`, `--races`, on eight cores | 23 | | 115 | 19,911 | 44,616 | P18 (1), P36 (1) |
@@ -48,7 +48,7 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 33 | 562e8355 | 8202 | 5 | The same, on six cores | 21 | | 132 | 19,846 | 40,959 | P52 (17) |
 | [34](#run-34-and-the-stages-that-have-not-been-run) | b0854870 | 8203 | 6 | `shard-loss,recovery,mix:90`, `--races`, on eight cores; **stopped in `shard-loss`** | 12 | **4%** | | | | **Not judged.** The driver's log shows P50 (1) and P61 (1). |
 
-**Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bug-unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
+**Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bugs/unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
 **Run 22 listed sensors twice during a forced recovery,** in an answer that said it was incomplete. Guarantee 2 says "exactly once".
 **Runs 29 and 30** were the first with tickets and the replaced token, and run 30 with five voters. P43's cases were 401s: a recovery of the map now ends the old token before its command ends, and only then does the driver pass on the new one. All 64 of
@@ -59,7 +59,7 @@ which is within P28's 0.1%. Five cold JVMs shared six cores, so lack of CPU is l
 In run 30, five servers that were killed together took 17 s to listen and 16 s more to be whole, where P52 allows 10. Five cold JVMs shared six cores, and `status` took up to 3 s, so lack of CPU is likely but not shown.
 Five voters make it dearer, since each server now opens all 32 groups. P75's one case, a search of 7.2 s, fell in another such restart and was not traced.
 **Run 31** had the second round of the survey, and 630 held writes, all refused. One row of 3.5 million was rejected with a printed probability of 0.1. Printing adds 0.0003 of a ten-thousandth before it rounds down, so the last few floats under a
-threshold would print as the threshold; 0.2.0 has the same line. It is not fixed. P36's one case is a second cancel 260 s after the first, like those [already traced](bug-cancel-through-former-gateway.md), but was not traced itself.
+threshold would print as the threshold; 0.2.0 has the same line. It is not fixed. P36's one case is a second cancel 260 s after the first, like those [already traced](bugs/cancel-through-former-gateway.md), but was not traced itself.
 P52 had no cases. One spell of mixed faults took 75 s to heal, of the 90 allowed, which was not traced either.
 **Run 25 never healed,** so it had no restore and no last reading of the whole registry. It was not run again.
 
@@ -80,7 +80,7 @@ Run 16 tests it across failovers, in 4,297 cases. Faults slow the ledgers, so no
 
 Run 0 is of the release. Its record is lost, so only its verdict is known, and it was not traced again. It broke P2 (128), P4 (403), P9 (9), P10 (2), P11 (45),
 P13 (23), P15 (37), P17 (4), P20 (1,962), P24 (1), P27 (3), P40 (2), P43 (154), P44 (7), P46 (292), P52 (21), P54 (1), P61 (1), P63 (24), P64 (1) and P69 (2).
-P17 was new: `top` was [short of rows](bug-top-comes-back-short.md) in a complete answer.
+P17 was new: `top` was [short of rows](bugs/top-comes-back-short.md) in a complete answer.
 
 | Run | Not exercised, besides P31, P41, P49, P65 to P68 and P72 |
 |--:|---|
@@ -120,40 +120,40 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
 | 1, 5, 9, 22, 24, 25 | P54 | A server was killed within seconds of another's death. Some groups had no leader until the first returned. | The known issue: see [the restart gate](restart-gate.md). |
-| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bug-search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
-| 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bug-foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
-| 1, 2, 8 on | P36 | 872 and 4,356 reads went through a gateway that the sensor had left; later, 2 to 3% of all reads. | **Open, and deliberate.** A former gateway [cancels its arm](bug-old-gateway-arm-budget.md), and a cancel is a read. From run 8 on none was shown, none was a fourth try, and none followed one that was answered outside faults. |
-| 2 | P36 | One dead sensor was read four times through former gateways at which it never had `reports`. | **Open, and deliberate.** After an arm is abandoned, the present gateway is presumed to hold one. So a silent sensor that moves again pays [more cancels](bug-old-gateway-arm-budget.md). No budget was broken. The check still counts it. |
+| 1 | P27 | A search with `wait_ms=1000` on a server that was cut off took 11.4 s. Many others there ended 8.4 s past their wait. | **[A bug](bugs/search-waits-at-each-look.md), fixed for silent shards before run 5.** The relay and each look at the shards had a time limit of their own, and those added up. |
+| 1, 4 | P28 | Outside faults, 28 of 39,353 pages got a 503, which is within the check's 0.1%; then 35 of 16,224, which is not. | **[A bug](bugs/foreign-cursor.md), fixed before run 6.** A cursor from a recovered cluster had a higher epoch than the new cluster that was restored from it. Every server took itself to be lagging, for good. It should get a 410. |
+| 1, 2, 8 on | P36 | 872 and 4,356 reads went through a gateway that the sensor had left; later, 2 to 3% of all reads. | **Open, and deliberate.** A former gateway [cancels its arm](bugs/old-gateway-arm-budget.md), and a cancel is a read. From run 8 on none was shown, none was a fourth try, and none followed one that was answered outside faults. |
+| 2 | P36 | One dead sensor was read four times through former gateways at which it never had `reports`. | **Open, and deliberate.** After an arm is abandoned, the present gateway is presumed to hold one. So a silent sensor that moves again pays [more cancels](bugs/old-gateway-arm-budget.md). No budget was broken. The check still counts it. |
 | 2, 4, 5 | P29 | Nine pages of 20,961 were incomplete, 5 to 6.7 s after a cut or a kill. Each run's fell within 0.3 s. | **Open, not traced.** In runs 2 and 5 that was the moment at which groups dropped the silent server; in run 5 two replicas had also just moved, and the cores were 39% idle. In runs 2 and 4 they were under 7% idle. A simulation of 25,200 searches across such a drop did not repeat it. |
 | 2 | P28, P26 | One page of 343,684 was incomplete, which is within the 0.1%. | Not traced. The cores were 9% idle. |
 | 2 | P52 | After the last kill of all, answers were incomplete for 79 s. | Most likely a lack of CPU: no core was idle, and the servers needed 22 to 26 s only to listen. No other run broke it. |
 | 5 | P77 | Four sensors were read again after 4.9 s. | Most likely a lack of CPU, just after the start, with the cores 0 to 16% idle. All four first reads left one gateway in the same millisecond, and a reading's age counts from before its probe was sent. |
 | 5 | P22 | Four restored readings were not found in the contact log. | A fault of the check: they were there, as repeats of lost reports. |
-| 6 | P27 | One city-wide count of 86,051 pages, with `wait_ms=0`, took 11.9 s and was rightly incomplete. Its server was losing 30% of its packets, and was then cut off for 3 s. | **[A bug](bug-slow-shards-add-up.md), fixed before run 10.** The fix above spared holders that are slow and answer pings. The cores were also busy, down to 0% idle. Five pages ended over 6 s past their wait; in run 1 it was over 40. |
+| 6 | P27 | One city-wide count of 86,051 pages, with `wait_ms=0`, took 11.9 s and was rightly incomplete. Its server was losing 30% of its packets, and was then cut off for 3 s. | **[A bug](bugs/slow-shards-add-up.md), fixed before run 10.** The fix above spared holders that are slow and answer pings. The cores were also busy, down to 0% idle. Five pages ended over 6 s past their wait; in run 1 it was over 40. |
 | 8 | P27 | A relayed listing of a whole kind took 10.8 s, and was complete. All five servers had just been started, and no core was idle. | Probably the same bug. No later run broke P27. |
 | 8 | P55 | `status` got a 503 from a server that had been cut off since it started on an old folder. | That folder had been copied just after a wipe, before its server joined. With no map a server cannot check the token. The check excuses that after a wipe, did not know that this was one, and is unchanged. |
 | 8, 10 | P28 | One page in each was not whole, which is within the 0.1%: one incomplete, one a reset connection. | Not traced. Each came within 2 s of the cluster's turning healthy. |
-| 9 | P50, P51 | The file `.cluster` was cut short. Its server then took the folder for another cluster's, and exited at each of 118 starts. | **[A bug](bug-damaged-cluster-mark.md), fixed.** The file had no checksum. On 2d5ba659 a flipped bit did the same; on 5abec358 the server starts and the cluster heals after either. |
+| 9 | P50, P51 | The file `.cluster` was cut short. Its server then took the folder for another cluster's, and exited at each of 118 starts. | **[A bug](bugs/damaged-cluster-mark.md), fixed.** The file had no checksum. On 2d5ba659 a flipped bit did the same; on 5abec358 the server starts and the cluster heals after either. |
 | 9, 10, 12 | P29 | Fourteen pages were incomplete. Thirteen came while another server was paused again and again for 0.1 to 0.9 s, with the cores half idle; one as a server started on an old folder, with none idle. | **Open.** Probably a leader that stalls for longer than a replica's 200 ms of patience, and too briefly to be replaced. The case of runs 2, 4 and 5 did not come back in 37 lone pauses and cuts of 9 s, in runs 10 and 11. |
 | Trial, 12 | P29 | With one server held to 100 kB a second, the others gave 71 pages that were not whole, and 15 in run 12. With 5% of its packets answered by a reset, they gave 7 in the trial. | **Open, not traced.** In run 12 the cores were half idle, so it is no lack of CPU. Probably a leader that is slow and not silent keeps its groups. Runs 9 and 10 had both faults alone, and passed. |
 | Trial | P43 | Eight writes got a 503 within a second of their server's last pause. | A fault of the new stage, which called the cluster calm at once. The manual says that a server refuses writes then. That fault then lasted a second longer, until [a review](#reviews-of-changed-tests). |
-| 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **[A bug](bug-moved-arm-report-unpaid.md), fixed before run 13.** It needed no fault. A report went to the shard in which its sensor was armed, so after a move to another, no ledger paid for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. On 9600921f it was none of 8, and none of 23. |
-| 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bug-power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
-| 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **[A bug](bug-handover-beside-silent-member.md), fixed before run 18.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
+| 10 | P32 | An armed dock was moved, and its budget lowered to 1. It reported, and was read 88 s later. | **[A bug](bugs/moved-arm-report-unpaid.md), fixed before run 13.** It needed no fault. A report went to the shard in which its sensor was armed, so after a move to another, no ledger paid for it. In a directed run, 9 of 11 docks that had moved far were read after their report, and none of 27 that had not. On 9600921f it was none of 8, and none of 23. |
+| 10 | P50 | All five were down for 38 s, and one of the map's came back empty. No group had a leader until `servers recover`, which took 15 s and lost nothing. | **[Open](bugs/power-cut-needs-operator.md).** It is the cost of [a fix for lost writes](waiting-after-a-power-cut.md), and the stage was written to show it. |
+| 14 | P29 | One page was incomplete 6.1 s after a cut, with the cores half idle. | **[A bug](bugs/handover-beside-silent-member.md), fixed before run 18.** Its shard's lead was passed between the two live servers before the silent one had been dropped. The new leader waits 350 ms for any lease of that one, and a search waits 200 ms. In 33 directed pauses the only incomplete pages, six, came in the one in which a lead passed so early. The time fits runs 2, 4 and 5. |
 | 14, 15 | P52 | After a kill of all, 2 and 20 pages were not whole over 10 s after every server listened. | A lack of CPU: no core was idle, and run 15 had two for three servers. Started again on copies of its folders, with no load, they were whole 1.1 s after listening on six cores and 10.9 s on two (one try each). In run 14 one page came as the last shard got its leader. The other was a reset connection: a match on that page ran out 5 ms before the reset. A server leaves 20 ms between its last check and the write, and resets if it is held up for longer. |
 | 14 | P77 | One sensor was read again after 4.96 s. | A lack of CPU, just after the start. The first probe reached the sensor 1.6 s after its charge, from which a reading's age counts. The second charge came 6.5 s after the first, when that reading had verified nothing for 1.5 s. A sensor rests for 5.5 s, so any probe that is over 0.5 s late can break this check. |
 | 15 | P36 | Five of 2,912 cancels through a former gateway followed one that was answered. | **Open, and harmless to budgets.** In the four that were traced, the sensor was moved within a second of the first cancel, so its confirmation was probably lost. |
 | 15 | P36 | Five silent sensors were read 13 times through former gateways at which they never had `reports`. | As in run 2. |
 | 15 | P28 | One page of 134,973 was incomplete, which is within the 0.1%. | It came within a second of the cluster's turning healthy, with no core idle. |
-| 16 | P4, P43 | A server had just woken from a short pause. It acknowledged a removal that changed nothing, and an abandoned registration that had come 10 ms before was then saved. | **[A bug](bug-unstamped-no-change-write.md), fixed after run 18.** The removal left no stamp. A directed run undid 31 of 534 after a pause of 0.85 s, and none of 438 without one. With the fix it was none of 409. |
-| 16 | P29 | Three pages were incomplete while another server was paused again and again. | As in runs 9, 10 and 12. Runs 17 to 19 came after [a fix for slow servers](bug-slow-server-spoils-answers.md), had that fault alone once each, and passed. |
-| 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **[A bug](bug-listing-from-cut-off-server.md), fixed before run 24 but for the largest listings.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
-| 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **[Open](bug-first-lost-packet.md).** The run was not traced, but a simulation shows the same. The cores were over half idle. |
+| 16 | P4, P43 | A server had just woken from a short pause. It acknowledged a removal that changed nothing, and an abandoned registration that had come 10 ms before was then saved. | **[A bug](bugs/unstamped-no-change-write.md), fixed after run 18.** The removal left no stamp. A directed run undid 31 of 534 after a pause of 0.85 s, and none of 438 without one. With the fix it was none of 409. |
+| 16 | P29 | Three pages were incomplete while another server was paused again and again. | As in runs 9, 10 and 12. Runs 17 to 19 came after [a fix for slow servers](bugs/slow-server-spoils-answers.md), had that fault alone once each, and passed. |
+| 16 | P29 | Three later pages of city-wide listings got a 503, 7 s into another server's cut. | **[A bug](bugs/listing-from-cut-off-server.md), fixed before run 24 but for the largest listings.** Each listing had begun on the server that was cut off, so only that one knew its cursor. All three went on when it returned. |
+| 16 | P29 | Two pages of 1,162 were incomplete, 2 s after a server began to lose 10% of its packets. | **[Open](bugs/first-lost-packet.md).** The run was not traced, but a simulation shows the same. The cores were over half idle. |
 | 16 | P36 | Three of 3,771 cancels followed one that was answered. | Not traced; probably as in run 15. |
-| 22 | P8 | Of 148,358 searches, one city-wide listing had 12 sensors twice, and counted them twice. Every page said that it was incomplete. It began during `servers recover`, after the stuck shards had gone on and before they were reconciled. | **[A bug](bug-twice-during-recovery.md), fixed before run 23.** A shard that goes on from a lagging replica still holds sensors that have since moved to another; ten of the twelve were in one bulk move just before the loss. Both shards answer as current and name no mover, so `Census` looks for no repeats. That is read from the record and the code. |
-| 23 | P69 | With no fault, a follower of the map refused a new key 1.14 s after its acknowledgement. Other work shared the cores for part of the run, and they were then 1 to 3% idle. | **[A bug](bug-stalled-follower-keeps-keys.md), open,** which a lack of CPU probably set off. That server answered searches whole meanwhile. Nothing bounds how far its keys lag, and in a simulation one stalled loop keeps a revoked key for 3.5 s. |
-| 24 | P29 | One page of 15,060 was incomplete, 32 s after another server's death. The cores were half idle. | **[Open](bug-change-spoils-waiting-search.md).** That server had been marked as down 4 s before, and a change to a gateway was sent in the last 0.1 s of the search's wait. That is read from the record, and was not repeated. |
-| 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bug-half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
+| 22 | P8 | Of 148,358 searches, one city-wide listing had 12 sensors twice, and counted them twice. Every page said that it was incomplete. It began during `servers recover`, after the stuck shards had gone on and before they were reconciled. | **[A bug](bugs/twice-during-recovery.md), fixed before run 23.** A shard that goes on from a lagging replica still holds sensors that have since moved to another; ten of the twelve were in one bulk move just before the loss. Both shards answer as current and name no mover, so `Census` looks for no repeats. That is read from the record and the code. |
+| 23 | P69 | With no fault, a follower of the map refused a new key 1.14 s after its acknowledgement. Other work shared the cores for part of the run, and they were then 1 to 3% idle. | **[A bug](bugs/stalled-follower-keeps-keys.md), open,** which a lack of CPU probably set off. That server answered searches whole meanwhile. Nothing bounds how far its keys lag, and in a simulation one stalled loop keeps a revoked key for 3.5 s. |
+| 24 | P29 | One page of 15,060 was incomplete, 32 s after another server's death. The cores were half idle. | **[Open](bugs/change-spoils-waiting-search.md).** That server had been marked as down 4 s before, and a change to a gateway was sent in the last 0.1 s of the search's wait. That is read from the record, and was not repeated. |
+| 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bugs/half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
 | 25 | None | A deleted kind's empty shard was deleted on each server every 10 s, and came back each time: for the last two minutes, and after a restart. Another did so for 30 s. | **Open, with no test.** Only lines in the log were seen to come of it. By reading, each server deletes at its own moment, and the other two then install the replica again. |
 | 25 | P27 | One count of 27,083 took 1.13 s with no wait, which is within the 0.1%. | A lack of CPU: no core was idle. |
 | 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Open, not traced, and with no test.** |
@@ -260,7 +260,7 @@ in a copy without the changes to removals and clocks. The rest were read.
 | `BackupTest` expects a damaged model to change nothing | Stricter | A restore that halts half-way is now in `InterruptedRestoreTest`. A cut file must still leave an unfinished restore unfinished. |
 | `WipedSurvivorTest` splits a helper | As strict | The steps and their order are the same. |
 | `read` in `StoredSampleAfterMoveTest` and `ForgottenMoveTest` counts the planner's reads | **Weaker**; mended | Any read in 292 s passed, so no search had to read a moved gauge, and its old sample did not have to come as late as 300 s. One call of 30 needed a change: the planner had read at 272 s, and a gauge that repeats its sample is left alone for 30 s. The mend keeps the old guard, and waits those 30 s only after such a read. |
-| A tester's script for [changes of the map](bug-shard-goes-by-old-map.md) goes on after a 503 | As strict | A 200 during the cut meets the same checks. A 503 must say that the change is saved, and come again on a repeat. Those two are its evidence: its later searches follow a healed cut, so the shard has heard by then. The codes change 4 s into a cut and not 13 s, and again on the repeat. |
+| A tester's script for [changes of the map](bugs/shard-goes-by-old-map.md) goes on after a 503 | As strict | A 200 during the cut meets the same checks. A 503 must say that the change is saved, and come again on a repeat. Those two are its evidence: its later searches follow a healed cut, so the shard has heard by then. The codes change 4 s into a cut and not 13 s, and again on the repeat. |
 
 ## Promises that the check never exercises, or barely
 

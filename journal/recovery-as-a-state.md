@@ -36,7 +36,7 @@ interrupted and overlapping runs. Its first 80 seeds found three faults in this 
 sensor's return, and a refusal that halted the map's leader.
 
 **Cost.** Until recoveries [became local](local-recovery.md), and still if the map is forced, the registry is closed for the whole recovery, also where nothing was stuck: about two seconds then, and a pass over all sensors. With stuck groups it is
-usually 5 to 35 s in the simulation, and [30 s pass first](bug-lost-server-returns.md) if the map has lost two servers. Versions take eight
+usually 5 to 35 s in the simulation, and [30 s pass first](bugs/lost-server-returns.md) if the map has lost two servers. Versions take eight
 bytes a sensor afterwards, in place of one, and change numbers in forced shards too. Group ids have 13 digits.
 
 ## Seeds
@@ -55,9 +55,9 @@ named missing sensors, 50 a lost partition, 73 a lost shard, 4 a survivor that w
 | Test | Seeds | Code | Failed |
 |---|--:|---|---|
 | `RandomRecoveriesTest`, `RandomRestoresTest` | 600 and 150 | e77f0185 | None |
-| `RandomDisastersTest`, without drains or damage | 30 | e77f0185 | [One](bug-lost-server-returns.md), and six by a mistake in the test's own bookkeeping |
+| `RandomDisastersTest`, without drains or damage | 30 | e77f0185 | [One](bugs/lost-server-returns.md), and six by a mistake in the test's own bookkeeping |
 | The same | 725 | With that fixed | None |
-| `RandomDisastersTest` | 676 | a55d57fb, before its rebase | Two for [a draining survivor](bug-draining-survivor.md), two for [one that was not found](bug-survivor-not-found.md) |
+| `RandomDisastersTest` | 676 | a55d57fb, before its rebase | Two for [a draining survivor](bugs/draining-survivor.md), two for [one that was not found](bugs/survivor-not-found.md) |
 | The same, on new seeds from 40000, 50000 and 60000 | 643 | 4acad6b5, before its rebase | None |
 | From 70000, 80000 and 90000 | 1,400 | 4acad6b5 | 90373, by the test's own mistake |
 | From 110000 | 243 | 636254f8 | None |

@@ -43,4 +43,4 @@ A cursor pinned each shard's change, at about 20 bytes a shard.
 |---|---|
 | One moment in place of the pins | Shards share no clock, and a move would need one stamp in two logs. A change to storage. |
 | Commit the pins to a Raft group | A write for each listing, by anyone without a key |
-| Keep them in three servers' memory, named by their hash | Chosen for more than eight. Listings with no registration between them share a copy, and each page sends it again, so it survives a rolling restart. If all three restart between two pages, the cursor gets a 410. [A second keeper must confirm them](bug-listing-from-cut-off-server.md). |
+| Keep them in three servers' memory, named by their hash | Chosen for more than eight. Listings with no registration between them share a copy, and each page sends it again, so it survives a rolling restart. If all three restart between two pages, the cursor gets a 410. [A second keeper must confirm them](bugs/listing-from-cut-off-server.md). |

@@ -208,5 +208,5 @@ second of those and of 94f51c0.
 
 ## What is left
 
-- A second failure within 5 s of the first ([but for an orderly stop](bug-dead-then-restart.md)), or a power cut after which one machine does not boot, waits for that machine or the operator.
+- A second failure within 5 s of the first ([but for an orderly stop](bugs/dead-then-restart.md)), or a power cut after which one machine does not boot, waits for that machine or the operator.
 - A group that has dropped a voter needs both of the others, even once the third is back, until it has been promoted again.

@@ -10,4 +10,4 @@ A sample or a history from before a move must not count at the new place. That t
 
 Small moves are measured from a starting place, and not added up along their path. A feed whose places jitter by 3 m would otherwise lose its readings at every fourth import.
 
-For [the date of an "out of service"](bug-word-loses-date-in-transit.md) the safe value won, since it costs only one sample of a few devices.
+For [the date of an "out of service"](bugs/word-loses-date-in-transit.md) the safe value won, since it costs only one sample of a few devices.

@@ -113,7 +113,7 @@ It showed a cost that the cut hid, since there the middle bins of rivers are too
 | Young forecasts calibrated in full where a district has moved | 0.055 | 0.029 | 8.9 | 2,939 |
 | 20 extra reads an hour | 0.022 | 0.047 | 10.0 | 5,113 |
 
-More reads hide the lag, and would use most of the room under the target. The bias is the model's, and is **open**. Our untested guess: a gauge that is read just before its own rise begins is taken for a bystander, and under a budget it is not read again in time. [A later look](bug-rising-rivers-lag.md) found other causes.
+More reads hide the lag, and would use most of the room under the target. The bias is the model's, and is **open**. Our untested guess: a gauge that is read just before its own rise begins is taken for a bystander, and under a budget it is not read again in time. [A later look](bugs/rising-rivers-lag.md) found other causes.
 
 Bays reject 2.4% of their true matches, where the target is 1%. A storm that fills bays leaves few matches among many taken bays, each with an honest chance of a few percent, and 0.2.0 did no better with twice the reads. On a calm day even the poller misses 2%.
 
@@ -141,7 +141,7 @@ One is now tried when none has been for twice the usual gap, and another after e
 
 ## Large sensors go further
 
-Learning the [onset](bug-biased-chances.md) tipped a case of `StormTest` from a bias of 0.048 to 0.052, where 0.05 is allowed. Eight variations of that storm gave 0.039 to 0.058 on the old code, so the test
+Learning the [onset](bugs/biased-chances.md) tipped a case of `StormTest` from a bias of 0.048 to 0.052, where 0.05 is allowed. Eight variations of that storm gave 0.039 to 0.058 on the old code, so the test
 had passed by luck. Its monitors are multiplied, while their swings are all alike and so the scale is straight: one distance for all is too far for a low monitor and too short for a high one. Docks have the same trouble, if a
 crowd takes more from a large one.
 

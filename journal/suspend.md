@@ -32,7 +32,7 @@ apart, but a cluster can: `ServerClock` asks up to four others. Until they answe
 | A server's wall clock | What happens |
 |---|---|
 | Gains 2 s or more, as after a suspend | The server asks up to four others. It adds the gain to its own time, unless more of them keep the time without it than with it. Until one has answered it reads no sensor, and gives ages only by the leader's tick. |
-| Steps back | It asks in the same way, and keeps its own time. If nobody can vouch for that, [its shards' evidence loses its dates](bug-ages-after-wrong-clocks.md). |
+| Steps back | It asks in the same way, and keeps its own time. If nobody can vouch for that, [its shards' evidence loses its dates](bugs/ages-after-wrong-clocks.md). |
 | Stays over 2 s from its own time | It takes the wall clock's time once more of the others show that than keep to its own, or after 15 minutes. Going back needs one that kept that time itself. |
 | Is wrong when the server starts | That is its own time. It goes by the time that most keep, or with no such time by the latest. |
 

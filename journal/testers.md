@@ -2,8 +2,8 @@
 
 Twenty-nine testers, all models, worked on real processes on 2027-01-06, in three hunts. In each, some took the core, the clients and connectors, and the operator's tools, beside [the promise check](promise-check.md). The rest took the fixes as they landed.
 Each bug's file says who found it, and what a tester made of its fix. **The third hunt still found new bugs in every part,** several in fixes of the same hour.
-In the third, [servers that 0.1.0 had removed](bug-removed-under-0.1.0-returns.md) lost acknowledged sensors, and [the Java client](bug-java-client-repeats-old-write.md) and [a run of simultaneous writes](bug-simultaneous-writes-chain.md) each undid a write.
-Four earlier finds did that too: [a stop that looked short](bug-stop-looks-short.md), [a pipelined write](bug-pipelined-write-undoes-later.md), [stamps ahead of the clock](bug-write-stamps-run-ahead.md) and [a write that changed nothing](bug-unstamped-no-change-write.md).
+In the third, [servers that 0.1.0 had removed](bugs/removed-under-0.1.0-returns.md) lost acknowledged sensors, and [the Java client](bugs/java-client-repeats-old-write.md) and [a run of simultaneous writes](bugs/simultaneous-writes-chain.md) each undid a write.
+Four earlier finds did that too: [a stop that looked short](bugs/stop-looks-short.md), [a pipelined write](bugs/pipelined-write-undoes-later.md), [stamps ahead of the clock](bugs/write-stamps-run-ahead.md) and [a write that changed nothing](bugs/unstamped-no-change-write.md).
 
 ## Leads that nobody has followed
 
@@ -18,7 +18,7 @@ None is a find: each was read from the code, or seen once.
 | | A gateway that was registered at 5 reads a second, but started with 50, sent 9 in one second, in one run. |
 | Searches | An answer that a move overtakes may show the sensor's new reading at its old place. The clients' demotion ignores the kind's `max_age_s`. |
 | | 13 searches of the Java client failed up to 1.3 s past their limit, while four servers started on five cores. No control was run. |
-| Writes | The Java client may report a 4xx after a first try that saved. Across servers, [a run of simultaneous writes](bug-simultaneous-writes-chain.md) may still undo a later one. |
+| Writes | The Java client may report a 4xx after a first try that saved. Across servers, [a run of simultaneous writes](bugs/simultaneous-writes-chain.md) may still undo a later one. |
 | Restores | A spare keeps the learnt model of an earlier backup, and says nothing. Whether a kind has learnt anything is judged by its first shard alone. |
 | | A restore passes over a key whose name exists, and says nothing. |
 | Certificates | `credentials retire` does not warn of machines on shared certificates. One answer was incomplete while the authority was replaced, on a crowded machine. |

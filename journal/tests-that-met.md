@@ -1,6 +1,6 @@
 # Tests that failed when the fixes first met
 
-Each passed beside its own fix, and failed on the merged code. One showed [a bug](bug-out-of-service-date-lost.md). In these three the test was wrong.
+Each passed beside its own fix, and failed on the merged code. One showed [a bug](bugs/out-of-service-date-lost.md). In these three the test was wrong.
 
 | Test | Why it failed | Replacement |
 |---|---|---|

@@ -8,8 +8,8 @@ Each release recorded its shards' commands, results and snapshots: in its own bu
 
 | Release | Commands | Snapshots | Differences |
 |---|--:|--:|---|
-| aa481e6 | 264,000 | 5,500 | None in any result, row, model or ledger, but after a [lowered capacity](bug-lowered-capacity.md) |
-| 47b4fe5 | 197,000 | 4,600 | None in registrations, ledgers or charges' numbers. Readings after a move or an [impossible value](bug-impossible-reading-differs.md), with their misses; and models. |
+| aa481e6 | 264,000 | 5,500 | None in any result, row, model or ledger, but after a [lowered capacity](bugs/lowered-capacity.md) |
+| 47b4fe5 | 197,000 | 4,600 | None in registrations, ledgers or charges' numbers. Readings after a move or an [impossible value](bugs/impossible-reading-differs.md), with their misses; and models. |
 
 The comparison at the upgrade brings readings together. Models from 47b4fe5's last entries stay slightly apart, since that release's learner is gone, as they did at an upgrade to aa481e6.
 Replicas may then state slightly different chances. `ReleasedLogTest` keeps a few of the random seeds; it fails if the older rules for answers are taken out.
@@ -25,12 +25,12 @@ Three real servers held 5,000 sensors with every field, keys, kinds, fitted mode
 | aa481e6 | A forced recovery; replicas at different snapshots; upgraded one at a time; SIGTERM | Whole. The release refused the upgraded folder, and left it sound. |
 | 47b4fe5 | A forced recovery; replicas at different snapshots; killed | Whole, but 57 sensors that had just moved lost their readings, which no longer follow a move |
 | Each, again after the last fixes | Replicas at different snapshots; killed | The same |
-| aa481e6, with one dock | Snapshots [spoilt by a NaN](bug-first-answer-out-of-service.md) | Healed |
+| aa481e6, with one dock | Snapshots [spoilt by a NaN](bugs/first-answer-out-of-service.md) | Healed |
 
 Whole means healthy within 20 s, with the splits finished, the same kinds, keys and settings, every sensor's fields and versions, and no lower `seq`. Every folder then had cluster id 1.
 Replayed from the folders to a common entry, all replicas were equal, but for up to eight models and some shared weights from 47b4fe5.
 
-The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bug-older-command-backup.md).
+The releases' Java clients, in each of their formats, their gateways' protocol and their commands kept working, but for `backup`, and 47b4fe5's `export`, which are [refused](bugs/older-command-backup.md).
 Their backups restored whole. The `restore` of aa481e6 left the gateways paused without saying so, and the older commands' `restore` has been refused since.
 
 ## By the changelog alone, under load

@@ -2,7 +2,7 @@
 
 This wait now applies only to clusters of up to three servers. [Control seats](control-seats.md) replaced it elsewhere.
 
-**The problem.** Servers that a recovery wrote off boot on their folders, and nobody who knows of it answers. The survivor is [away](bug-lost-server-returns.md), or has [a new disk](bug-wiped-survivor.md).
+**The problem.** Servers that a recovery wrote off boot on their folders, and nobody who knows of it answers. The survivor is [away](bugs/lost-server-returns.md), or has [a new disk](bugs/wiped-survivor.md).
 They see what they would after a power cut beside a dead server, or one that cost a disk. If they serve, what they acknowledge is later set aside. Both fixes were once dropped for the waiting that they cause. That was the wrong call.
 
 ## Can ordinary power cuts stay automatic?
@@ -13,7 +13,7 @@ They see what they would after a power cut beside a dead server, or one that cos
 | It refuses a copy of the map that is over some age | Needs a true clock across reboots, and refuses the last copy of the data. |
 | It makes the survivor a new cluster, which writes nobody off | The lost servers then serve for good, and the two clusters each spend every sensor's budget. |
 | A wiped server asks its seeds, and hears from whoever calls | It does, and that settles it whenever one server that went on runs. In the bug none does. |
-| Each server notes its epoch beside its credentials, so that a wiped one can say that it saw no recovery | Would spare the wait where only the data disk is lost. But that folder may be read-only, and is itself often put back from a copy. Built later, but only as [a reason to wait](bug-survivor-from-the-past.md). |
+| Each server notes its epoch beside its credentials, so that a wiped one can say that it saw no recovery | Would spare the wait where only the data disk is lost. But that folder may be read-only, and is itself often put back from a copy. Built later, but only as [a reason to wait](bugs/survivor-from-the-past.md). |
 | Wait for every server that is silent or empty | Safe, but any one of a thousand would stop the cluster. |
 | **Wait only for those that have ever held the map** | Built |
 
@@ -22,7 +22,7 @@ until that one is removed. A server that has deleted its replica stays listed, s
 
 ## The rule
 
-A replica of the map that has been [away for long](bug-stop-looks-short.md) stays behind its gate until one of these holds:
+A replica of the map that has been [away for long](bugs/stop-looks-short.md) stays behind its gate until one of these holds:
 
 - One of the map's servers answers that it has not been away.
 - Every listed server answers, with a replica of the map, or from the folder that the map knows and with no later epoch.
@@ -50,7 +50,7 @@ A replica of the map that has been [away for long](bug-stop-looks-short.md) stay
 While the map has its own servers and waits only for that reason, the command passes the operator's word to its replicas (`Resumption`), and each group elects as after any restart. No epoch is raised, and nothing is forced.
 The word counts until the replica is sound, or its process ends. It is not taken while a voter is silent or most have lost their data. If it is false, the loss is as before the fix, so `status` states the condition.
 
-It also ends the wait for [two idle servers](bug-restart-waits-for-empty-servers.md) at no cost, though not by itself. It does nothing for [a crash beside a death](bug-dead-then-restart.md), where the silent server is a voter and may hold the latest writes.
+It also ends the wait for [two idle servers](bugs/restart-waits-for-empty-servers.md) at no cost, though not by itself. It does nothing for [a crash beside a death](bugs/dead-then-restart.md), where the silent server is a voter and may hold the latest writes.
 
 ## Tests that assumed no wait
 
@@ -72,14 +72,14 @@ It later found `RandomDisastersTest` as strict with its look for a real copy of 
 | Test | Seeds | Failed |
 |---|--:|---|
 | `RandomDisastersTest`, from 300000, before its operator gave the word | 60 | 300023 waited for it |
-| From 310000 | 330 | 310129 needed [new seeds](bug-wiped-joins-earlier-cluster.md) |
+| From 310000 | 330 | 310129 needed [new seeds](bugs/wiped-joins-earlier-cluster.md) |
 | From 320000 | 300 | 320119, where the test trusted statuses that lag by a tick, and lost every replica of a map that had just moved |
-| From 330000 | 150 | [330104](bug-write-into-replaced-shard.md) |
+| From 330000 | 150 | [330104](bugs/write-into-replaced-shard.md) |
 | The burn, from 10700001 and 10710001 | 30 and 90 | 10700024 read its sensors too seldom, as it did before this change. The cause was not sought. |
-| The burn, every seed that had ever failed | 103 | [10](bug-unbuilt-child-snapshot.md) |
+| The burn, every seed that had ever failed | 103 | [10](bugs/unbuilt-child-snapshot.md) |
 
 All but 10700024 passed after their fixes. The batches were not run again.
 
-**Cost.** The two waits in bold, in which no group has a leader: [an open bug](bug-power-cut-needs-operator.md). A field in the map, and the servers' protocol is 5.
+**Cost.** The two waits in bold, in which no group has a leader: [an open bug](bugs/power-cut-needs-operator.md). A field in the map, and the servers' protocol is 5.
 
-**Left.** [Two cases](bug-survivor-from-the-past.md) in which there is nobody to wait for.
+**Left.** [Two cases](bugs/survivor-from-the-past.md) in which there is nobody to wait for.

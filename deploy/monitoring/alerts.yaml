@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: Some writes fail or some answers are incomplete}
 
-      # Only the map's leader shows the cluster's health.
+      # Only the metadata leader shows the cluster's health.
       - alert: HarbingerNoLeader
         expr: absent(harbinger_cluster_health)
         for: 2m

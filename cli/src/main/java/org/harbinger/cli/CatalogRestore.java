@@ -16,7 +16,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cli.BackupFile.Catalog;
 import org.harbinger.client.Operator;
 import org.harbinger.index.directory.SavedKindModels;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.RestoreBasis;

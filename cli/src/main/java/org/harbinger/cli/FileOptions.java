@@ -58,7 +58,7 @@ final class FileOptions {
 
     // Loads one page of a larger download; the gain was not measured. Off, since the other pages would be missed in
     // silence. Turn it on to load pages one by one, or for a whole file that is taken for a page. See
-    // journal/bug-partial-download.md.
+    // journal/bugs/partial-download.md.
     @Option(names = "--allow-partial", description = "Take a file that says that it is one page of several.")
     boolean allowPartial;
 

@@ -77,7 +77,7 @@ final class ImportCommand implements Callable<Integer> {
     boolean allowOrigin;
 
     // Admits an id that looks like none; the gain was not measured. Off, since files write NA or NULL for a missing id.
-    // Turn it on for a sensor that really has such a one. See journal/bug-missing-feature-id.md.
+    // Turn it on for a sensor that really has such a one. See journal/bugs/missing-feature-id.md.
     @Option(
             names = "--allow-id",
             paramLabel = "ID",
@@ -93,7 +93,7 @@ final class ImportCommand implements Callable<Integer> {
     String positive;
 
     // Lets a file move sensors far or change their kind; the gain was not measured. Off, since another feed with the
-    // same ids would overwrite them. Turn it on when they really changed. See journal/bug-overlapping-feeds.md.
+    // same ids would overwrite them. Turn it on when they really changed. See journal/bugs/overlapping-feeds.md.
     @Option(
             names = "--allow-replace",
             description = "Let rows move a sensor over 1 km, change its kind, or shorten what it has.")

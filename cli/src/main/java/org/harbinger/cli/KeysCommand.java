@@ -47,7 +47,7 @@ final class KeysCommand implements Runnable {
                     @Nullable
                     String push,
             // Ends a key's old secret; there is no gain to measure. Off, since a change of quota must not lock its app
-            // out. Turn it on when the secret is lost or has leaked. See journal/bug-revoked-key-returns.md.
+            // out. Turn it on when the secret is lost or has leaked. See journal/bugs/revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
         if (quota == null && push == null) {
             throw new IllegalArgumentException("give --queries-per-s or --push");

@@ -1,7 +1,7 @@
 package org.harbinger.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static org.harbinger.index.map.OperatorTokens.NEW_TOKEN;
+import static org.harbinger.index.metadata.OperatorTokens.NEW_TOKEN;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParentCommand;
 import tools.jackson.databind.JsonNode;
 
-/** It makes a token only once a server has asked for one, so a run that forces no map needs no file. */
+/** It makes a token only once a server has asked for one, so a run that forces no metadata needs no file. */
 @Command(
         name = "recover",
         description = "Goes on without servers that are lost for good, when groups have no majority left."

@@ -41,7 +41,7 @@ final class RestoreCommand implements Runnable {
     Path file;
 
     // Makes answers complete again without the missing sensors; the gain was not measured. Off, since it gives them up.
-    // Turn it on when no backup holds them. See journal/bug-empty-survivor.md and journal/bug-partial-backup.md.
+    // Turn it on when no backup holds them. See journal/bugs/empty-survivor.md and journal/bugs/partial-backup.md.
     @Option(
             names = "--abandon",
             description =
@@ -50,7 +50,7 @@ final class RestoreCommand implements Runnable {
 
     // Resumes another cluster's gateways with no further step; the gain was not measured. Off, since two live clusters
     // made 56 contacts in an hour with one sensor. Turn it on once the old one has stopped for good. See
-    // journal/bug-second-cluster.md.
+    // journal/bugs/second-cluster.md.
     @Option(
             names = "--old-cluster-stopped",
             description = "The cluster that was backed up has stopped for good, so this one may read its sensors."

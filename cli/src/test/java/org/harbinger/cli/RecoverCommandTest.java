@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What {@code servers recover} does with tokens. A real recovery of the map takes 40 s, so a scripted server stands in. */
+/** What {@code servers recover} does with tokens. A real recovery of the metadata takes 40 s, so a scripted server stands in. */
 @Timeout(120)
 class RecoverCommandTest {
     private static final String NEEDS_TOKEN = "409 {\"detail\":\"a new one\",\"parameter\":\"new_token\"}";

@@ -44,14 +44,14 @@ final class ClientLane {
     private int nextLink;
     private boolean closed;
 
-    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long patienceNanos, boolean overflows) {
+    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long timeoutNanos, boolean overflows) {
         this.overflows = overflows;
         this.transport = transport;
         this.suspends = suspends;
         this.caller = new Caller(transport::monotonicNanos, transport::schedule, transport.random());
         this.pacer = new SendPacer(transport);
         this.holders = new Holders(servers);
-        servers.forEach(server -> links.add(new ServerLink(server, transport, caller, patienceNanos)));
+        servers.forEach(server -> links.add(new ServerLink(server, transport, caller, timeoutNanos)));
         nextLink = random().nextInt(links.size());
     }
 

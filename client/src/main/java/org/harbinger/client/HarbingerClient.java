@@ -153,7 +153,7 @@ public final class HarbingerClient implements AutoCloseable {
         private final List<URI> servers;
         private Format format = Format.PACKED;
         private int threads = 1;
-        private Duration patience = Duration.ofNanos(Link.USUAL_PATIENCE_NANOS);
+        private Duration patience = Duration.ofNanos(Link.USUAL_TIMEOUT_NANOS);
         private boolean http2 = true;
         private boolean gzip;
         private @Nullable String apiKey;

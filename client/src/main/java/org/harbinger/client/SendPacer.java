@@ -19,8 +19,8 @@ import org.harbinger.client.transport.Transport;
  */
 final class SendPacer {
     private static final int SENT_PER_LOOK = 64;
-    private static final long BURST_PATIENCE_NANOS = 3_000_000_000L;
-    private static final long OVERLOAD_PATIENCE_NANOS = 20_000_000;
+    private static final long BURST_TIMEOUT_NANOS = 3_000_000_000L;
+    private static final long OVERLOAD_TIMEOUT_NANOS = 20_000_000;
     /** An overload is over when nothing has been refused for this long. */
     private static final long CALM_NANOS = 500_000_000;
 
@@ -69,7 +69,7 @@ final class SendPacer {
     private void afterLook() {
         long nowNanos = transport.monotonicNanos();
         sentSinceLook = 0;
-        while (!held.isEmpty() && nowNanos - held.getFirst().sinceNanos > BURST_PATIENCE_NANOS) {
+        while (!held.isEmpty() && nowNanos - held.getFirst().sinceNanos > BURST_TIMEOUT_NANOS) {
             refuseOldest(nowNanos);
         }
         while (!held.isEmpty() && sentSinceLook < SENT_PER_LOOK) {
@@ -79,7 +79,7 @@ final class SendPacer {
         }
         while (!held.isEmpty()
                 && overloadedUntilNanos - nowNanos > 0
-                && nowNanos - held.getFirst().sinceNanos > OVERLOAD_PATIENCE_NANOS) {
+                && nowNanos - held.getFirst().sinceNanos > OVERLOAD_TIMEOUT_NANOS) {
             refuseOldest(nowNanos);
         }
     }

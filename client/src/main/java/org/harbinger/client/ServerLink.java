@@ -17,8 +17,8 @@ final class ServerLink extends Link implements Line.Listener {
     private final Line line;
     private long livelyUntilNanos;
 
-    ServerLink(URI server, Transport transport, Caller caller, long patienceNanos) {
-        super(caller, patienceNanos);
+    ServerLink(URI server, Transport transport, Caller caller, long timeoutNanos) {
+        super(caller, timeoutNanos);
         this.server = server;
         this.livelyUntilNanos = transport.monotonicNanos();
         this.line = transport.lineTo(server, () -> {

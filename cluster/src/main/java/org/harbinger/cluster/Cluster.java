@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.harbinger.cluster.replica.LocalReplicas;
-import org.harbinger.cluster.rpc.Doorkeeper;
 import org.harbinger.cluster.rpc.NetworkRpc;
+import org.harbinger.cluster.rpc.PeerAuthenticator;
 import org.harbinger.cluster.store.LogRecovery;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.store.SnapshotFiles;
@@ -20,7 +20,7 @@ public final class Cluster {
     private final Contents folder;
 
     /** The replicas, once they have been loaded. */
-    private record Contents(Host host, CompletableFuture<LocalReplicas> loaded) implements Doorkeeper.Folder {
+    private record Contents(Host host, CompletableFuture<LocalReplicas> loaded) implements PeerAuthenticator.Folder {
         Contents(Host host) {
             this(host, new CompletableFuture<>());
         }

@@ -26,7 +26,7 @@ public record Holder(String server, String address, long folder, long tenure) {
         return tenure > other.tenure || (tenure > 0 && RANK.compare(this, other) > 0);
     }
 
-    /** Whether its folder was in use before folders had ids, so that the map may know it by none. */
+    /** Whether its folder was in use before folders had ids, so that the metadata may know it by none. */
     public boolean predatesIds() {
         return folder % 2 == 0;
     }

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 
 /**
  * Whose frames this server takes: those of its own cluster, from a folder that no recovery has written off, and from the
- * one {@link Holder} of each name. The servers settle that among themselves, so it works while the map waits. The map
+ * one {@link Holder} of each name. The servers settle that among themselves, so it works while the metadata waits. The metadata
  * only spreads it. Thread-safe.
  */
 public interface Roster {
@@ -25,14 +25,14 @@ public interface Roster {
     /** Ties this folder to a cluster. Completes once that is on the disk. */
     CompletableFuture<Void> belongTo(long clusterId);
 
-    /** Takes the map's word on who holds these names, unless a later holder has been heard. */
+    /** Takes the metadata's record of who holds these names, unless a later holder has been heard. */
     void learn(Collection<Holder> holders);
 
     /** Takes this server's name over from a holder that is known to be gone. */
     void succeed(Holder gone);
 
     /**
-     * Takes the map's word on recoveries. If this folder has been written off, it is set aside.
+     * Takes the metadata's record of recoveries. If this folder has been written off, it is set aside.
      *
      * @param writtenOff the epoch that last wrote each server off
      */
@@ -42,7 +42,7 @@ public interface Roster {
     void seek(Map<String, String> seeds, Collection<String> wanted);
 
     /** Sets how long the holder of a name must be silent before a folder at another address may have it. */
-    void setPatience(Function<String, Duration> byServer);
+    void setTimeout(Function<String, Duration> byServer);
 
     /** Begins to set this folder aside, as if a recovery had written it off. */
     void setAside();

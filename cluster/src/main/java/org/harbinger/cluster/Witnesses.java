@@ -23,7 +23,7 @@ public interface Witnesses {
      * Called on any loop, about once a second for each replica that has no leader. Must complete or fail in bounded time.
      *
      * @return for a group that a map places, its last confirmed servers and those it is moving to, from a read of the
-     *     map that was confirmed after this call; for the map's own group, every known server. Fails if the map cannot
+     *     metadata that was confirmed after this call; for the metadata's own group, every known server. Fails if the metadata cannot
      *     be read or has no such group, or with a {@link Doubt}.
      */
     CompletableFuture<List<String>> of(long groupId);

@@ -24,13 +24,13 @@ import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 
-/** Simulated servers that host {@link Register} groups, with a table in place of the map. */
+/** Simulated servers that host {@link Register} groups, with a table in place of the metadata. */
 final class RegisterCluster {
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final Simulation simulation;
     final List<String> names = new ArrayList<>();
-    /** What the map would say: each group's confirmed servers, and those that it is moving to. */
+    /** What the metadata would say: each group's confirmed servers, and those that it is moving to. */
     final Map<Long, List<String>> witnesses = new TreeMap<>();
 
     /** Hears of a group each time that any replica of it has applied a command. */

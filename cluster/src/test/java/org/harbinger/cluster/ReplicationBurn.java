@@ -38,7 +38,7 @@ final class ReplicationBurn {
         NONE
     }
 
-    /** What the clients and the map know of one group. */
+    /** What the clients and the metadata know of one group. */
     private static final class Track {
         long written;
         long seen;
@@ -198,7 +198,7 @@ final class ReplicationBurn {
         }
     }
 
-    /** Changes the servers, as the map would: the intent is recorded first, and a move is repeated until it is done. */
+    /** Changes the servers, as the metadata would: the intent is recorded first, and a move is repeated until it is done. */
     private void move(String server, int group) {
         Track track = tracks.get(group);
         if (kind == Moves.RESIZES && track.target.equals(track.members)) {

@@ -12,22 +12,22 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Delta;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.WatchReply;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.WatchReply;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.PlacementDraft;
 
 /**
- * Creates a cluster: the map's group, and one first change that holds the settings, the founding servers, the built-in
- * kinds and every first group. The map's leader then creates those groups as it would any other.
+ * Creates a cluster: the metadata group, and one first change that holds the settings, the founding servers, the built-in
+ * kinds and every first group. The metadata leader then creates those groups as it would any other.
  */
 final class Founder {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -35,17 +35,17 @@ final class Founder {
     private final Replicas replicas;
     private final Roster roster;
     private final Versions versions;
-    private final MapCache map;
-    private final MapWatch watch;
+    private final MetadataCache metadata;
+    private final MetadataWatch watch;
     private final List<String> founders;
     /** The id that this process has tried to give a cluster, or 0. */
     private volatile long proposedId;
 
-    Founder(Cluster cluster, MapCache map, MapWatch watch, NodeConfig config) {
+    Founder(Cluster cluster, MetadataCache metadata, MetadataWatch watch, NodeConfig config) {
         this.replicas = cluster.replicas();
         this.roster = cluster.roster();
         this.versions = cluster.rpc().versions();
-        this.map = map;
+        this.metadata = metadata;
         this.watch = watch;
         TreeSet<String> names = new TreeSet<>(config.seeds().keySet());
         names.add(config.name());
@@ -54,41 +54,41 @@ final class Founder {
 
     /** Tries once. It is safe to repeat, and does nothing once any founder knows of a cluster. */
     CompletableFuture<Void> found(Founding founding) {
-        if (map.topology().version() > 0) {
+        if (metadata.topology().version() > 0) {
             return Futures.done();
         }
         // A server without seeds can learn that it was wiped only from the cluster that calls it.
-        return Futures.after(map.loop(), founders.size() == 1 ? MapWatch.LISTEN_NANOS : 0)
+        return Futures.after(metadata.loop(), founders.size() == 1 ? MetadataWatch.LISTEN_NANOS : 0)
                 .thenCompose(_ -> Futures.each(founders, this::consult))
                 .thenCompose(replies -> {
-                    if (map.topology().version() > 0) {
+                    if (metadata.topology().version() > 0) {
                         return Futures.done();
                     }
                     long id = idOf(replies);
                     if (roster.clusterId() != 0 && roster.clusterId() != id) {
-                        throw Patience.notYet("this server has been called by a cluster, whose map it awaits");
+                        throw RetryDeadline.notYet("this server has been called by a cluster, whose map it awaits");
                     }
                     List<Entry> entries = firstEntries(id, founding, replies);
-                    List<String> members = draft(entries).membersOf(Topology.MAP_GROUP);
+                    List<String> members = draft(entries).membersOf(Topology.METADATA_GROUP);
                     proposedId = id;
                     return roster.belongTo(id)
                             .thenCompose(_ -> versions.use(versions.spoken().newest()))
                             // A founder answers only once it has saved that version.
                             .thenCompose(_ -> Futures.each(founders, this::consult))
-                            .thenCompose(_ ->
-                                    replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT))
-                            .thenCompose(_ -> Futures.discard(map.write(Topology.EMPTY, entries)));
+                            .thenCompose(_ -> replicas.create(
+                                    Topology.METADATA_GROUP, GroupRole.MAP.descriptor(), members, TIMEOUT))
+                            .thenCompose(_ -> Futures.discard(metadata.write(Topology.EMPTY, entries)));
                 });
     }
 
     /** Whether the cluster that this server is in was created by {@link #found}, in this process. */
     boolean hasFounded() {
-        return proposedId != 0 && proposedId == map.topology().clusterId();
+        return proposedId != 0 && proposedId == metadata.topology().clusterId();
     }
 
     private CompletableFuture<WatchReply> consult(String founder) {
         return watch.consult(founder).exceptionally(_ -> {
-            throw Patience.notYet("the seed " + founder + " has not said whether it belongs to a cluster");
+            throw RetryDeadline.notYet("the seed " + founder + " has not said whether it belongs to a cluster");
         });
     }
 

@@ -1,7 +1,7 @@
 package org.harbinger.index;
 
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 
 /**
  * What a new cluster starts with.

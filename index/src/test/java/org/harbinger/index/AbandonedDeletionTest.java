@@ -18,8 +18,8 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.Admin;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.junit.jupiter.api.Test;
 
 /** A deletion whose client hangs up, or whose server dies, at any moment has either happened soon after, or has not. */
@@ -77,7 +77,7 @@ class AbandonedDeletionTest {
                 .isEqualTo(NOISE);
     }
 
-    /** Gives the map once the cluster has had time to deal with it. */
+    /** Gives the metadata once the cluster has had time to deal with it. */
     private Topology abandon(int moment, Function<Admin, CompletableFuture<?>> request) {
         cluster.settle();
         CompletableFuture<?> deletion = request.apply(cluster.node("s1").admin());

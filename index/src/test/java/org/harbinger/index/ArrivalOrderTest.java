@@ -15,7 +15,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.directory.Registry.ModelUpload;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,14 +55,14 @@ class ArrivalOrderTest {
     /** Three writes arrive 30 ms apart, and are carried out last first. Only the first and the last are not simultaneous. */
     @ParameterizedTest
     @CsvSource({"s4, false", "s3, false", "s4, true", "s3, true"})
-    void shouldNotUndoAWriteByWayOfOneBetween(String lastServer, boolean toTheMap) {
+    void shouldNotUndoAWriteByWayOfOneBetween(String lastServer, boolean toTheMetadata) {
         cluster.settle();
         List<Supplier<CompletableFuture<?>>> writes = new ArrayList<>();
         for (String server : List.of("s4", "s4", lastServer)) {
             IndexNode node = cluster.node(server);
             RequestArrival arrival = new RequestArrival(cluster.clock(server), 0, null, Terms.NONE);
             int number = writes.size() + 1;
-            writes.add(() -> arrival.during(() -> toTheMap
+            writes.add(() -> arrival.during(() -> toTheMetadata
                     ? node.admin().putKey(new ApiKey("app", "secret", number))
                     : node.registry().put(DOCK.withAttributes(Map.of("n", "" + number)))));
             cluster.sim.runFor(Duration.ofMillis(30));
@@ -125,7 +125,7 @@ class ArrivalOrderTest {
     /** Each write is judged, and its server pauses just as it sends what would commit it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldCommitNothingUnderATokenThatWasReplacedMeanwhile(boolean toTheMap) {
+    void shouldCommitNothingUnderATokenThatWasReplacedMeanwhile(boolean toTheMetadata) {
         cluster.settle();
         String token = "hash";
         for (int moment = 0; moment < 30; moment++) {
@@ -134,7 +134,9 @@ class ArrivalOrderTest {
             IndexNode node = cluster.node("s4");
             CompletableFuture<?> write = withToken(
                     token,
-                    () -> toTheMap ? node.admin().putKey(key) : node.registry().put(dock));
+                    () -> toTheMetadata
+                            ? node.admin().putKey(key)
+                            : node.registry().put(dock));
             cluster.sim.runFor(Duration.ofNanos(200_000L * moment));
             slow.pauseAtNextSend();
             cluster.runSeconds(1);
@@ -183,16 +185,17 @@ class ArrivalOrderTest {
     /** After a stall, the first removal's stamp may be of a later write than the second, for all that the server knows. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldKeepARemovalThatChangesNothingAfterAStall(boolean toTheMap) {
+    void shouldKeepARemovalThatChangesNothingAfterAStall(boolean toTheMetadata) {
         cluster.settle();
         IndexNode woken = cluster.node("s3");
         IndexNode node = cluster.node("s4");
         List<Object> nothing = everything();
         for (int moment = 0; moment < 30; moment++) {
-            Supplier<CompletableFuture<Boolean>> remove = () ->
-                    toTheMap ? woken.admin().deleteKey("app") : woken.registry().delete(DOCK.id());
+            Supplier<CompletableFuture<Boolean>> remove = () -> toTheMetadata
+                    ? woken.admin().deleteKey("app")
+                    : woken.registry().delete(DOCK.id());
             cluster.await(remove.get());
-            CompletableFuture<?> earlier = toTheMap
+            CompletableFuture<?> earlier = toTheMetadata
                     ? node.admin().putKey(new ApiKey("app", "secret", 1))
                     : node.registry().put(DOCK);
             cluster.sim.runFor(Duration.ofNanos(200_000L * moment));

@@ -9,7 +9,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.audit.Contact;
 import org.harbinger.index.directory.Registry.Charges;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

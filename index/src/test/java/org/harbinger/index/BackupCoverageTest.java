@@ -8,8 +8,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.BackedUp;
-import org.harbinger.index.map.BackupMark;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 
 /** A recovery loses shards and the directory rows that name their sensors. Only some backups make up for that. */
@@ -93,11 +93,11 @@ class BackupCoverageTest {
         return cluster.listAll().stream().map(BackedUp::of).toList();
     }
 
-    /** All servers are lost but one of the map's, which lacks some shards. */
+    /** All servers are lost but one of the metadata's, which lacks some shards. */
     private void loseUnnamedSensors() {
         cluster.settle();
         String survivor =
-                cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
         cluster.await(cluster.admin().drain(survivor, true));
         List<String> lost = cluster.running().stream()
                 .filter(server -> !server.equals(survivor))

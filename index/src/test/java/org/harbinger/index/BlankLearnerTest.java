@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A cluster grew from one server. The power fails just as the map is given to a new one, whose replica so far knows only that
+ * A cluster grew from one server. The power fails just as the metadata is given to a new one, whose replica so far knows only that
  * founder. The founder's disk is the only one that is lost.
  */
 class BlankLearnerTest {
@@ -27,7 +27,7 @@ class BlankLearnerTest {
         cluster.start("s3");
         cluster.await(cluster.node("s3").ready());
         var _ = cluster.admin().drain("s2", true);
-        for (int step = 0; !hasMap("s3"); step++) {
+        for (int step = 0; !hasMetadata("s3"); step++) {
             assertThat(step).isLessThan(1_000_000);
             cluster.sim.runFor(Duration.ofNanos(50_000));
         }
@@ -43,7 +43,7 @@ class BlankLearnerTest {
         all.forEach(cluster::start);
 
         IndexNode asked = cluster.node("s1");
-        assertThat(cluster.sim.runUntil(() -> hasBlankMap("s3"), Duration.ofSeconds(1)))
+        assertThat(cluster.sim.runUntil(() -> hasBlankMetadata("s3"), Duration.ofSeconds(1)))
                 .as("the set-up")
                 .isTrue();
         for (int look = 0; look < 200; look++) {
@@ -59,13 +59,13 @@ class BlankLearnerTest {
         cluster.assertHolds(sensors);
     }
 
-    private boolean hasBlankMap(String server) {
+    private boolean hasBlankMetadata(String server) {
         return cluster.node(server).groups().stream()
                 .anyMatch(group ->
-                        group.id() == Topology.MAP_GROUP && group.status().incomplete());
+                        group.id() == Topology.METADATA_GROUP && group.status().incomplete());
     }
 
-    private boolean hasMap(String server) {
-        return cluster.node(server).groups().stream().anyMatch(group -> group.id() == Topology.MAP_GROUP);
+    private boolean hasMetadata(String server) {
+        return cluster.node(server).groups().stream().anyMatch(group -> group.id() == Topology.METADATA_GROUP);
     }
 }

@@ -117,7 +117,7 @@ class ClockAcrossRestartTest {
         List<String> servers = cluster.running();
         servers.forEach(server -> cluster.machine(server).crash());
         servers.forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(jumpSeconds)));
-        MapWaits.startAfter(cluster, servers, stoppedSeconds);
+        MetadataWaits.startAfter(cluster, servers, stoppedSeconds);
     }
 
     private static int age(TestCluster cluster) {

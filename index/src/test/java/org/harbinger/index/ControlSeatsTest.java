@@ -1,18 +1,18 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.harbinger.index.MapWaits.powerCut;
-import static org.harbinger.index.MapWaits.startAfter;
+import static org.harbinger.index.MetadataWaits.powerCut;
+import static org.harbinger.index.MetadataWaits.startAfter;
 
 import java.util.List;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** After a power cut, the map's own voters decide whether the cluster goes on. Nobody here calls an operator. */
+/** After a power cut, the metadata's own voters decide whether the cluster goes on. Nobody here calls an operator. */
 class ControlSeatsTest {
     private TestCluster cluster;
     private List<Sensor> sensors;
@@ -111,6 +111,6 @@ class ControlSeatsTest {
     }
 
     private List<String> seats() {
-        return cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        return cluster.node().topology().membersOf(Topology.METADATA_GROUP);
     }
 }

@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -81,8 +81,9 @@ class CreateLeftOnTest {
         others.forEach(cluster::start);
         if (others.size() == 2) {
             cluster.runSeconds(5);
-            MapWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
-            MapWaits.goOn(cluster, cluster.node("s1"));
+            MetadataWaits.assertWaitsFor(
+                    cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
+            MetadataWaits.goOn(cluster, cluster.node("s1"));
         }
     }
 

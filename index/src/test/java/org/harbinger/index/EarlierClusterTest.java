@@ -9,13 +9,13 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The map's three servers lose their disks, so the operator creates a new cluster on them, with the same credentials.
+ * The metadata's three servers lose their disks, so the operator creates a new cluster on them, with the same credentials.
  * The other two were never lost, and are started again on their folders.
  */
 class EarlierClusterTest {

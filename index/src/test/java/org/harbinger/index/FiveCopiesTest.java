@@ -158,7 +158,7 @@ class FiveCopiesTest {
         assertTakesAWriteAndHoldsAll();
     }
 
-    /** The leader first. Seed 0 gives the map. */
+    /** The leader first. Seed 0 gives the metadata. */
     private static List<String> votersOfSomeGroup(ClusterStatus status, long seed) {
         List<GroupStatus> groups = status.groups().stream()
                 .filter(group -> group.holds().equals(seed % 3 == 0 ? "map" : TestCluster.KIND))

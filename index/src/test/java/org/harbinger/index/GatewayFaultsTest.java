@@ -149,7 +149,7 @@ class GatewayFaultsTest {
         arm(docks);
         cluster.demand(sensor);
         cluster.runSeconds(1);
-        // Or a read would bring a newer word.
+        // Or a read would bring a newer observation.
         cluster.await(cluster.registry()
                 .put(new Sensor("d", sensor.kind(), "north", sensor.lat(), sensor.lon(), "", 0, 30, true)
                         .withReports(true)));

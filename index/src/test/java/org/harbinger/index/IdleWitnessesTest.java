@@ -1,22 +1,22 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.harbinger.index.MapWaits.assertWaitsFor;
-import static org.harbinger.index.MapWaits.powerCut;
-import static org.harbinger.index.MapWaits.restart;
+import static org.harbinger.index.MetadataWaits.assertWaitsFor;
+import static org.harbinger.index.MetadataWaits.powerCut;
+import static org.harbinger.index.MetadataWaits.restart;
 
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When the map goes on after a restart without servers that are absent, and when it must not. */
+/** When the metadata goes on after a restart without servers that are absent, and when it must not. */
 class IdleWitnessesTest {
     private static final List<String> FIRST = List.of("s0", "s1", "s2");
 
@@ -55,7 +55,7 @@ class IdleWitnessesTest {
         cluster.assertHolds(sensors);
     }
 
-    /** With one disk empty, one old copy would be enough to hide that the map has moved. */
+    /** With one disk empty, one old copy would be enough to hide that the metadata has moved. */
     @Test
     void shouldStillWaitForThemIfAVoterHasLostItsDiskAndSaySo() {
         TestCluster cluster = new TestCluster(1, 5);
@@ -95,7 +95,7 @@ class IdleWitnessesTest {
         }
         cluster.runSeconds(50);
         retire(cluster, FIRST);
-        assertThat(cluster.node().topology().membersOf(Topology.MAP_GROUP)).hasSameElementsAs(later);
+        assertThat(cluster.node().topology().membersOf(Topology.METADATA_GROUP)).hasSameElementsAs(later);
         cluster.runSeconds(20);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
 
@@ -118,7 +118,7 @@ class IdleWitnessesTest {
         }
         FIRST.forEach(server -> cluster.await(cluster.admin().drain(server, true)));
         cluster.runSeconds(seconds);
-        List<String> holders = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        List<String> holders = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
         cluster.running().forEach(server -> cluster.machine(server).crash());
 
         old.forEach((server, image) -> cluster.machine(server).disk().restore(image));

@@ -74,7 +74,7 @@ class IntactShardsTest {
                 cluster,
                 1,
                 new Random(1),
-                loss -> loss.map().directoryGroups().stream()
+                loss -> loss.metadata().directoryGroups().stream()
                                 .anyMatch(partition -> loss.holders().containsAll(partition.getMembersList()))
                         && ofShard.stream().filter(loss.holders()::contains).count() < 2);
     }

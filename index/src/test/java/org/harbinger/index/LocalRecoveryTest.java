@@ -166,7 +166,7 @@ class LocalRecoveryTest {
                                                 forced -> !forced.getSurvivor().isEmpty()),
                         Duration.ofMinutes(1)))
                 .isTrue();
-        MapWaits.restart(cluster, List.of(server), 0);
+        MetadataWaits.restart(cluster, List.of(server), 0);
         assertThat(cluster.node().topology().isRecovering()).isTrue();
     }
 

@@ -48,10 +48,10 @@ class LoneStartTest {
         List<String> others = cluster.running();
         others.forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s0").disk().restore(whenAlone);
-        MapWaits.startAfter(cluster, List.of("s0"), 0);
+        MetadataWaits.startAfter(cluster, List.of("s0"), 0);
         cluster.await(cluster.registry().delete("d0"));
 
-        MapWaits.startAfter(cluster, others, 0);
+        MetadataWaits.startAfter(cluster, others, 0);
 
         cluster.settle();
         cluster.assertHolds(sensors);

@@ -35,7 +35,7 @@ class LossyNetworkTest {
     }
 
     @Test
-    void patienceShortensAgainOnceTheLossHasEnded() {
+    void timeoutShortensAgainOnceTheLossHasEnded() {
         TestCluster cluster = lossyCluster(3);
         cluster.sim.network().heal();
         searchFor(cluster, 65);

@@ -13,7 +13,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
-import org.harbinger.index.map.BackupMark;
+import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -189,7 +189,7 @@ class MisdatedEvidenceTest {
         cluster.machine("s0").crash();
         cluster.runSeconds(120);
         cluster.machine("s0").clock().jump(Duration.ofMinutes(-1));
-        MapWaits.startAfter(cluster, List.of("s0"), 0);
+        MetadataWaits.startAfter(cluster, List.of("s0"), 0);
 
         assertNoYoungerThan(120, cluster);
     }

@@ -18,9 +18,9 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.directory.Registry;
-import org.harbinger.index.map.ClosedParts;
-import org.harbinger.index.map.wire.CellRange;
-import org.harbinger.index.map.wire.Loss;
+import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.metadata.wire.CellRange;
+import org.harbinger.index.metadata.wire.Loss;
 
 /**
  * Sensors that are moved, removed, pushed to and read, and looked for wherever they have been. Unlike {@link Traffic}, it lets

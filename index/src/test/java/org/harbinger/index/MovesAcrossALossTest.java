@@ -7,13 +7,13 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Loses a shard or a partition while shards split and {@link Movers} go in and out of them, and recovers it beside an intact map.
+ * Loses a shard or a partition while shards split and {@link Movers} go in and out of them, and recovers it beside intact metadata.
  * The run may be interrupted, a server may miss it, and more may be lost before it ends. {@code -Drecoveries.seeds=N} tries more
  * seeds.
  */
@@ -56,16 +56,17 @@ class MovesAcrossALossTest {
         var _ = cluster.admin().splitBusiest(1 + random.nextInt(3));
         work(() -> !splitting().isEmpty(), 3_000);
         List<GroupEntry> splitting = splitting();
-        Topology map = cluster.node().topology();
-        List<GroupEntry> groups = splitting.isEmpty() || random.nextInt(3) == 0 ? map.directoryGroups() : splitting;
+        Topology metadata = cluster.node().topology();
+        List<GroupEntry> groups =
+                splitting.isEmpty() || random.nextInt(3) == 0 ? metadata.directoryGroups() : splitting;
         List<String> holders = new ArrayList<>(any(groups).getMembersList());
         String survivor = holders.remove(random.nextInt(holders.size()));
         work(() -> false, aWhile());
         cluster.machine(survivor).crash();
         work(() -> false, aWhile());
-        holders.forEach(this::loseUnlessTheMapNeedsIt);
+        holders.forEach(this::loseUnlessTheMetadataNeedsIt);
         if (random.nextInt(3) == 0) {
-            loseUnlessTheMapNeedsIt(survivor);
+            loseUnlessTheMetadataNeedsIt(survivor);
         }
         if (!lost.contains(survivor)) {
             cluster.start(survivor);
@@ -84,7 +85,7 @@ class MovesAcrossALossTest {
                 cluster.machine(server).crash();
                 cluster.start(server);
             }
-            case 1 -> loseUnlessTheMapNeedsIt(any(cluster.running()));
+            case 1 -> loseUnlessTheMetadataNeedsIt(any(cluster.running()));
             case 2 -> cluster.sim.network().isolate(cluster.machine(any(cluster.running())));
             default -> work(first::isDone, 120_000);
         }
@@ -101,8 +102,8 @@ class MovesAcrossALossTest {
         }
     }
 
-    private void loseUnlessTheMapNeedsIt(String server) {
-        List<String> seats = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+    private void loseUnlessTheMetadataNeedsIt(String server) {
+        List<String> seats = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
         if (!seats.contains(server) || seats.stream().noneMatch(lost::contains)) {
             if (cluster.machine(server).isUp()) {
                 cluster.machine(server).crash();
@@ -114,10 +115,10 @@ class MovesAcrossALossTest {
 
     /** Both halves of each split that is under way. */
     private List<GroupEntry> splitting() {
-        Topology map = cluster.node().topology();
-        return map.groups().stream()
+        Topology metadata = cluster.node().topology();
+        return metadata.groups().stream()
                 .filter(group -> group.getShard().getParent() != 0)
-                .flatMap(child -> List.of(child, map.group(child.getShard().getParent())).stream())
+                .flatMap(child -> List.of(child, metadata.group(child.getShard().getParent())).stream())
                 .toList();
     }
 

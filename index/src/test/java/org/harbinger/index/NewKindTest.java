@@ -11,7 +11,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.junit.jupiter.api.Test;
 
-/** A client tries no other server after "no such kind", so only a server whose map is current may say that. */
+/** A client tries no other server after "no such kind", so only a server whose metadata is current may say that. */
 class NewKindTest {
     private static final Kind NOISE = new Kind("noise", "dB", Family.CONTINUOUS, 0, 140);
     private static final Query LOUD = Query.of("noise", Area.EVERYWHERE, Range.atLeast(80), Mode.COUNT);

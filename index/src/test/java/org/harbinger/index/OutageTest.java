@@ -14,7 +14,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.admin.ClusterStatus.Problem;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,7 +59,7 @@ class OutageTest {
         cluster.register(200);
         cluster.settle();
         List<String> apart =
-                cluster.node().topology().membersOf(Topology.MAP_GROUP).subList(0, 1);
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).subList(0, 1);
         apart.forEach(server -> cluster.sim.network().isolate(cluster.machine(server)));
         cluster.runSeconds(8);
         assertThat(cutOff(cluster)).isEqualTo(apart);
@@ -74,7 +74,7 @@ class OutageTest {
         TestCluster cluster = new TestCluster(4, 5);
         cluster.register(200);
         cluster.settle();
-        cluster.node().topology().membersOf(Topology.MAP_GROUP).stream()
+        cluster.node().topology().membersOf(Topology.METADATA_GROUP).stream()
                 .limit(2)
                 .forEach(server -> cluster.machine(server).losePower());
 
@@ -125,12 +125,12 @@ class OutageTest {
                 new TestCluster(7, cause.equals("three servers") ? 3 : cause.equals("a full disk") ? 4 : 6);
         cluster.register(200);
         cluster.settle();
-        List<String> map = cluster.node().topology().membersOf(Topology.MAP_GROUP);
-        cluster.machine(map.getFirst()).crash();
+        List<String> metadata = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
+        cluster.machine(metadata.getFirst()).crash();
         if (cause.equals("the map is stuck")) {
-            cluster.machine(map.getLast()).crash();
+            cluster.machine(metadata.getLast()).crash();
         } else if (cause.equals("a full disk")) {
-            cluster.machine(map.getLast()).disk().setFull(true);
+            cluster.machine(metadata.getLast()).disk().setFull(true);
         }
         cluster.runSeconds(10);
 

@@ -16,7 +16,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 
@@ -209,7 +209,7 @@ class PlacementTest {
         cluster.settle();
         Topology topology = cluster.node().topology();
         List<String> shardServers = topology.shardsOf(KIND).getFirst().members();
-        List<String> victims = topology.membersOf(Topology.MAP_GROUP).stream()
+        List<String> victims = topology.membersOf(Topology.METADATA_GROUP).stream()
                 .filter(server -> !shardServers.contains(server))
                 .toList();
         assertThat(victims).hasSizeGreaterThan(1);

@@ -1,18 +1,18 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.harbinger.index.MapWaits.assertWaitsFor;
-import static org.harbinger.index.MapWaits.goOn;
-import static org.harbinger.index.MapWaits.powerCut;
-import static org.harbinger.index.MapWaits.restart;
-import static org.harbinger.index.MapWaits.startAfter;
+import static org.harbinger.index.MetadataWaits.assertWaitsFor;
+import static org.harbinger.index.MetadataWaits.goOn;
+import static org.harbinger.index.MetadataWaits.powerCut;
+import static org.harbinger.index.MetadataWaits.restart;
+import static org.harbinger.index.MetadataWaits.startAfter;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +61,9 @@ class PowerCutTest {
         kill(holder());
 
         powerCut(
-                cluster, cluster.node().topology().membersOf(Topology.MAP_GROUP).subList(0, 2), 120);
+                cluster,
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).subList(0, 2),
+                120);
 
         cluster.assertHolds(sensors);
     }
@@ -103,7 +105,7 @@ class PowerCutTest {
         cluster.assertHolds(sensors);
     }
 
-    /** As by a second operator, whose looks lie either side of the map's election, or after a reply that was lost. */
+    /** As by a second operator, whose looks lie either side of the metadata's election, or after a reply that was lost. */
     @ParameterizedTest
     @ValueSource(ints = {3_400, 20_000})
     void shouldForceNothingWhenTheWordIsGivenTwice(int afterMillis) {
@@ -123,7 +125,7 @@ class PowerCutTest {
         cluster.assertHolds(sensors);
     }
 
-    /** Some of them look at a map that has taken the word, and has yet to elect. */
+    /** Some of them look at metadata that has taken the confirmation, and has yet to elect. */
     @Test
     void shouldForceNothingWhenManyGiveTheWordAtOnce() {
         create(3);
@@ -214,7 +216,7 @@ class PowerCutTest {
         assertWaitsFor(cluster, "s1, which has lost its data");
     }
 
-    /** The map still lists three servers, of which two vote. */
+    /** The metadata still lists three servers, of which two vote. */
     @Test
     void shouldWaitForTheWipedSurvivorOfTwoVotersThatHadDroppedTheThird() {
         create(3);
@@ -255,11 +257,11 @@ class PowerCutTest {
     }
 
     private String holder() {
-        return cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+        return cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
     }
 
     private String stranger() {
-        List<String> holders = cluster.node().topology().membersOf(Topology.MAP_GROUP);
+        List<String> holders = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
         return cluster.running().stream()
                 .filter(server -> !holders.contains(server))
                 .findFirst()

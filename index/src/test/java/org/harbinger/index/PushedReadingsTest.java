@@ -160,7 +160,7 @@ class PushedReadingsTest {
             String victim = "s" + round % 3;
             IndexNode survivor = cluster.node("s" + (round + 1) % 3);
 
-            // Without a ticket, a write that closely follows another may be refused while the map's leader changes.
+            // Without a ticket, a write that closely follows another may be refused while the metadata leader changes.
             String ticket = cluster.await(survivor.registry().tickets(1)).getFirst();
             Sensor mover = dock("d" + random.nextInt(sensors.size()), 51.5 + random.nextDouble(0.00008));
             CompletableFuture<?> moved = new RequestArrival(

@@ -21,9 +21,9 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.Traffic.Known;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.BackedUp;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.placement.MapWitnesses;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.placement.MetadataWitnesses;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -49,8 +49,8 @@ class RandomDisastersTest {
 
     private long backupMark;
 
-    /** Whether the last disaster left the map without a majority, so that the recovery had to force it. */
-    private boolean mapForced;
+    /** Whether the last disaster left the metadata without a majority, so that the recovery had to force it. */
+    private boolean metadataForced;
 
     /** Whether an id may have been added between the backup's start and the recovery's end. */
     private boolean addedSinceBackup;
@@ -93,8 +93,8 @@ class RandomDisastersTest {
     }
 
     private void lose() {
-        Topology map = cluster.node().topology();
-        List<GroupEntry> groups = random.nextInt(3) == 0 ? map.directoryGroups() : List.copyOf(map.groups());
+        Topology metadata = cluster.node().topology();
+        List<GroupEntry> groups = random.nextInt(3) == 0 ? metadata.directoryGroups() : List.copyOf(metadata.groups());
         List<String> holders = new ArrayList<>(any(groups).getMembersList());
         Collections.shuffle(holders, random);
         String behind = holders.getFirst();
@@ -114,25 +114,25 @@ class RandomDisastersTest {
             stop(behind);
         }
         traffic.run(random.nextInt(any(List.of(500, 9_000, 9_000, 50_000))));
-        if (!cutOff && !map.membersOf(Topology.MAP_GROUP).contains(behind) && random.nextInt(3) == 0) {
+        if (!cutOff && !metadata.membersOf(Topology.METADATA_GROUP).contains(behind) && random.nextInt(3) == 0) {
             spoil(behind);
         }
-        List<String> keepingMap = cluster.running().stream()
-                .filter(this::hasACopyOfTheMap)
-                .filter(this::votesInEveryCopyOfTheMap)
+        List<String> keepingMetadata = cluster.running().stream()
+                .filter(this::hasACopyOfTheMetadata)
+                .filter(this::votesInEveryCopyOfTheMetadata)
                 .toList();
         holders.subList(1, holders.size()).forEach(this::lose);
         cluster.sim.network().heal();
-        // Without any copy of the map, only a new cluster helps.
-        boolean mapIsElsewhere = cluster.running().stream()
+        // Without any copy of the metadata, only a new cluster helps.
+        boolean metadataIsElsewhere = cluster.running().stream()
                 .anyMatch(server -> !server.equals(behind)
-                        && keepingMap.contains(server)
+                        && keepingMetadata.contains(server)
                         && cluster.node(server)
                                 .topology()
-                                .membersOf(Topology.MAP_GROUP)
+                                .membersOf(Topology.METADATA_GROUP)
                                 .contains(server)
-                        && map.membersOf(Topology.MAP_GROUP).contains(server));
-        int fate = mapIsElsewhere ? random.nextInt(4) : -1;
+                        && metadata.membersOf(Topology.METADATA_GROUP).contains(server));
+        int fate = metadataIsElsewhere ? random.nextInt(4) : -1;
         if (fate == 0) {
             lose(behind);
         } else if (fate == 1 && cluster.running().stream().anyMatch(one -> !one.equals(behind) && isSeed(one))) {
@@ -140,11 +140,11 @@ class RandomDisastersTest {
             wipe(behind);
         }
         traffic.noteLoss();
-        List<String> mapVoters = List.copyOf(map.membersOf(Topology.MAP_GROUP));
-        long mapVotersLeft = mapVoters.stream()
+        List<String> metadataVoters = List.copyOf(metadata.membersOf(Topology.METADATA_GROUP));
+        long metadataVotersLeft = metadataVoters.stream()
                 .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))
                 .count();
-        mapForced = mapVotersLeft <= mapVoters.size() / 2;
+        metadataForced = metadataVotersLeft <= metadataVoters.size() / 2;
         if (!lost.contains(behind) && !cluster.machine(behind).isUp()) {
             start(behind);
         }
@@ -153,15 +153,15 @@ class RandomDisastersTest {
     }
 
     /** The others' statuses can name it for a tick after it has deleted its replica. */
-    private boolean hasACopyOfTheMap(String server) {
-        return ShardReplicas.groups(cluster, server).stream().anyMatch(group -> group.id() == Topology.MAP_GROUP);
+    private boolean hasACopyOfTheMetadata(String server) {
+        return ShardReplicas.groups(cluster, server).stream().anyMatch(group -> group.id() == Topology.METADATA_GROUP);
     }
 
-    /** A server's cached map can still name it when the map has just moved on, and its replica is about to be deleted. */
-    private boolean votesInEveryCopyOfTheMap(String server) {
+    /** A server's cached metadata can still name it when the metadata has just moved on, and its replica is about to be deleted. */
+    private boolean votesInEveryCopyOfTheMetadata(String server) {
         return cluster.running().stream()
                 .flatMap(holder -> ShardReplicas.groups(cluster, holder).stream())
-                .filter(group -> group.id() == Topology.MAP_GROUP && group.isSound())
+                .filter(group -> group.id() == Topology.METADATA_GROUP && group.isSound())
                 .allMatch(group -> group.status().voters().contains(server));
     }
 
@@ -266,14 +266,14 @@ class RandomDisastersTest {
         awaitHealth();
         Map<String, Sensor> held = new HashMap<>();
         cluster.listAll().forEach(one -> held.put(one.sensor().id(), one.sensor()));
-        Topology map = cluster.await(cluster.admin().currentTopology());
-        var loss = map.cluster().getRepairs().getLoss();
+        Topology metadata = cluster.await(cluster.admin().currentTopology());
+        var loss = metadata.cluster().getRepairs().getLoss();
         for (String server : servers) {
             Answer answer = cluster.search(server, TestCluster.everything());
             assertThat(TestCluster.ids(answer)).as("on %s", server).containsExactlyInAnyOrderElementsOf(held.keySet());
             assertThat(answer.complete())
                     .as("complete on %s", server)
-                    .isEqualTo(!map.cluster().getRepairs().hasLoss());
+                    .isEqualTo(!metadata.cluster().getRepairs().hasLoss());
         }
         int missing = 0;
         for (Known one : traffic.known) {
@@ -321,7 +321,7 @@ class RandomDisastersTest {
         Object missing = persist("the restore", () -> startRestore(backup));
         if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
             // An id was registered after the backup began, so the cluster must not say that it is whole.
-            assertThat(addedSinceBackup || mapForced)
+            assertThat(addedSinceBackup || metadataForced)
                     .as("an added id or a forced map, without which the backup's mark must cover the loss")
                     .isTrue();
             assertThat(missing.toString()).contains("Sensors may still be missing");
@@ -375,7 +375,7 @@ class RandomDisastersTest {
     /** Every server runs, so any that went on from a recovery has had its say. The step excuses no loss. */
     private void goOnIfAsked() {
         if (cluster.status().problems().stream()
-                .anyMatch(problem -> problem.action().equals(MapWitnesses.WAY_ON))) {
+                .anyMatch(problem -> problem.action().equals(MetadataWitnesses.WAY_ON))) {
             tell("go on");
             Topology before = cluster.node().topology();
             traffic.runUntil(cluster.admin().forceRecovery(List.of())::isDone, 400_000);

@@ -11,12 +11,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.Traffic.Known;
-import org.harbinger.index.map.wire.Loss;
+import org.harbinger.index.metadata.wire.Loss;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Recovers shards and partitions beside an intact map, while {@link Traffic} writes everywhere and lists small areas. Survivors
+ * Recovers shards and partitions beside intact metadata, while {@link Traffic} writes everywhere and lists small areas. Survivors
  * lag or are lost too, and runs overlap or are interrupted. {@code -Drecoveries.seeds=N} tries more seeds.
  */
 class RandomLocalRecoveriesTest {
@@ -58,8 +58,8 @@ class RandomLocalRecoveriesTest {
         work(() -> false, 1_000);
         cluster.machine(survivor).crash();
         work(() -> false, random.nextInt(4_000));
-        StrandedGroups whole = new StrandedGroups(stranded.map(), stranded.holders(), 0);
-        if (random.nextInt(3) == 0 && !whole.includesTheMap()) {
+        StrandedGroups whole = new StrandedGroups(stranded.metadata(), stranded.holders(), 0);
+        if (random.nextInt(3) == 0 && !whole.includesTheMetadata()) {
             stranded = whole;
         }
         stranded.lost().forEach(server -> cluster.machine(server).crash());

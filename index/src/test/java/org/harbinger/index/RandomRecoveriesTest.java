@@ -21,7 +21,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -89,9 +89,9 @@ class RandomRecoveriesTest {
 
     /** Stops one of a group's servers, works on, and loses the others. Gives the lost. */
     private List<String> lose() {
-        Topology map = cluster.node().topology();
-        List<String> servers = new ArrayList<>(List.copyOf(map.groups())
-                .get(random.nextInt(map.groups().size()))
+        Topology metadata = cluster.node().topology();
+        List<String> servers = new ArrayList<>(List.copyOf(metadata.groups())
+                .get(random.nextInt(metadata.groups().size()))
                 .getMembersList());
         Collections.shuffle(servers, random);
         String behind = servers.getFirst();
@@ -110,7 +110,7 @@ class RandomRecoveriesTest {
         // Servers that come back empty find the cluster only through their seeds.
         boolean losesAll = random.nextInt(4) == 0
                 && !servers.containsAll(List.of("s0", "s1", "s2"))
-                && !servers.containsAll(cluster.node().topology().membersOf(Topology.MAP_GROUP));
+                && !servers.containsAll(cluster.node().topology().membersOf(Topology.METADATA_GROUP));
         List<String> lost = servers.subList(losesAll ? 0 : 1, servers.size());
         lost.forEach(server -> cluster.machine(server).crash());
         if (!losesAll && !cluster.machine(behind).isUp()) {

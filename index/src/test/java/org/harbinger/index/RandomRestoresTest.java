@@ -14,7 +14,7 @@ import java.util.stream.LongStream;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.BackedUp;
-import org.harbinger.index.map.BackupMark;
+import org.harbinger.index.metadata.BackupMark;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 

@@ -23,9 +23,9 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -147,10 +147,19 @@ class RandomWritesTest {
                         "the kind's model",
                         this::anyKindModel,
                         () -> cluster.await(cluster.registry().kindModel(TestCluster.KIND))),
-                new Thing("a gateway", this::anyGateway, () -> Optional.ofNullable(map().gateway("spare"))),
-                new Thing("a kind", this::anyKind, () -> Optional.ofNullable(map().kind("noise"))),
-                new Thing("a key", this::anyKey, () -> Optional.ofNullable(map().key("app"))),
-                new Thing("the settings", this::anySettings, () -> map().settings()));
+                new Thing(
+                        "a gateway",
+                        this::anyGateway,
+                        () -> Optional.ofNullable(metadata().gateway("spare"))),
+                new Thing(
+                        "a kind",
+                        this::anyKind,
+                        () -> Optional.ofNullable(metadata().kind("noise"))),
+                new Thing(
+                        "a key",
+                        this::anyKey,
+                        () -> Optional.ofNullable(metadata().key("app"))),
+                new Thing("the settings", this::anySettings, () -> metadata().settings()));
     }
 
     private Thing sensor(String id) {
@@ -241,7 +250,7 @@ class RandomWritesTest {
                 .findAny();
     }
 
-    private Topology map() {
+    private Topology metadata() {
         return cluster.await(cluster.admin().currentTopology());
     }
 }

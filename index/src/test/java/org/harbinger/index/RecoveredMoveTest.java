@@ -12,7 +12,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

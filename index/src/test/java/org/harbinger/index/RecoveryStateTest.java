@@ -17,16 +17,16 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
-import org.harbinger.index.map.BackupMark;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.placement.PlacementDraft;
 import org.junit.jupiter.api.Test;
 
-/** What the map keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
+/** What the metadata keeps of a forced recovery: that it is unfinished, what it did, and what is missing since. */
 class RecoveryStateTest {
     private static final List<String> LOST = List.of("s0", "s1");
 
@@ -49,7 +49,7 @@ class RecoveryStateTest {
         cluster.runSeconds(10);
         assertThat(cluster.status().problems())
                 .anyMatch(problem -> problem.what().contains("gone on from s0"));
-        // The map needs the operator's word. The run that gives it is interrupted too.
+        // The metadata needs the operator's confirmation. The run that gives it is interrupted too.
         cluster.node("s0").admin().forceRecovery(List.of());
         assertThat(cluster.sim.runUntil(
                         () -> cluster.node("s2").groups().getFirst().isSound(), Duration.ofSeconds(10)))
@@ -88,7 +88,7 @@ class RecoveryStateTest {
         assertThat(cluster.sim.runUntil(() -> hasSurvivors(cluster.node().topology()), Duration.ofMinutes(1)))
                 .isTrue();
         LOST.forEach(server -> cluster.machine(server).disk().wipe());
-        MapWaits.powerCut(cluster, List.of("s0", "s1", "s2"), 0);
+        MetadataWaits.powerCut(cluster, List.of("s0", "s1", "s2"), 0);
 
         cluster.await(cluster.admin().forceRecovery(List.of()));
 
@@ -126,16 +126,16 @@ class RecoveryStateTest {
         TestCluster cluster = new TestCluster(4, 9);
         List<Sensor> sensors = cluster.register(400);
         cluster.settle();
-        Topology map = cluster.node().topology();
+        Topology metadata = cluster.node().topology();
         List<String> lost = sensors.stream()
-                .map(one -> holders(map, one))
-                .filter(servers -> !servers.containsAll(map.membersOf(Topology.MAP_GROUP)))
-                .filter(servers -> map.directoryGroups().stream()
+                .map(one -> holders(metadata, one))
+                .filter(servers -> !servers.containsAll(metadata.membersOf(Topology.METADATA_GROUP)))
+                .filter(servers -> metadata.directoryGroups().stream()
                         .noneMatch(partition -> servers.containsAll(partition.getMembersList())))
                 .findFirst()
                 .orElseThrow();
         List<Sensor> gone = sensors.stream()
-                .filter(one -> lost.containsAll(holders(map, one)))
+                .filter(one -> lost.containsAll(holders(metadata, one)))
                 .toList();
         lost.forEach(server -> cluster.machine(server).crash());
 
@@ -163,11 +163,11 @@ class RecoveryStateTest {
         List<Sensor> sensors = cluster.register(150);
         mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
-        Topology map = cluster.node().topology();
+        Topology metadata = cluster.node().topology();
         List<String> ofShard = sensors.stream()
-                .map(one -> holders(map, one))
-                .filter(servers -> !servers.containsAll(map.membersOf(Topology.MAP_GROUP)))
-                .filter(servers -> map.directoryGroups().stream()
+                .map(one -> holders(metadata, one))
+                .filter(servers -> !servers.containsAll(metadata.membersOf(Topology.METADATA_GROUP)))
+                .filter(servers -> metadata.directoryGroups().stream()
                         .allMatch(partition -> partition.getMembersList().stream()
                                         .filter(servers::contains)
                                         .count()
@@ -222,7 +222,7 @@ class RecoveryStateTest {
         mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
         String survivor =
-                cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
         cluster.await(cluster.admin().drain(survivor, true));
         List<String> lost = cluster.running().stream()
                 .filter(server -> !server.equals(survivor))
@@ -242,7 +242,7 @@ class RecoveryStateTest {
         mark = cluster.await(cluster.admin().beginBackup());
         cluster.settle();
         String survivor =
-                cluster.node().topology().membersOf(Topology.MAP_GROUP).getLast();
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
         List<String> lost = new ArrayList<>(cluster.running());
         lost.remove(survivor);
         String drained = lost.removeLast();
@@ -264,10 +264,10 @@ class RecoveryStateTest {
         TestCluster cluster = TestCluster.withThreeCopies(4, 9);
         cluster.register(400);
         cluster.settle();
-        Topology map = cluster.node().topology();
-        List<String> ofMap = map.membersOf(Topology.MAP_GROUP);
-        ShardRange shard = map.shardsOf(KIND).stream()
-                .filter(one -> Collections.disjoint(one.members(), ofMap))
+        Topology metadata = cluster.node().topology();
+        List<String> ofMetadata = metadata.membersOf(Topology.METADATA_GROUP);
+        ShardRange shard = metadata.shardsOf(KIND).stream()
+                .filter(one -> Collections.disjoint(one.members(), ofMetadata))
                 .findFirst()
                 .orElseThrow();
         String former = shard.members().getFirst();
@@ -294,11 +294,12 @@ class RecoveryStateTest {
                 .setShard(ShardEntry.newBuilder()
                         .setKind(KIND)
                         .setParent(before.shardAt(KIND, 0).group())));
-        MapCache map = FieldSupport.extraction().fieldValue("map", MapCache.class, cluster.node());
+        MetadataCache metadata = FieldSupport.extraction().fieldValue("map", MetadataCache.class, cluster.node());
 
         CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
-        cluster.await(map.when(now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)
-                .thenCompose(_ -> map.write(before, plan.changes())));
+        cluster.await(
+                metadata.when(now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)
+                        .thenCompose(_ -> metadata.write(before, plan.changes())));
 
         cluster.await(recovery);
         cluster.assertHolds(sensors);
@@ -322,12 +323,12 @@ class RecoveryStateTest {
         return cluster.await(cluster.admin().endRestore(mark));
     }
 
-    private static List<String> holders(Topology map, Sensor sensor) {
-        return map.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon())).members();
+    private static List<String> holders(Topology metadata, Sensor sensor) {
+        return metadata.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon())).members();
     }
 
-    private static boolean hasSurvivors(Topology map) {
-        return map.cluster().getRepairs().getRecovery().getGroupsList().stream()
+    private static boolean hasSurvivors(Topology metadata) {
+        return metadata.cluster().getRepairs().getRecovery().getGroupsList().stream()
                 .anyMatch(forced -> !forced.getSurvivor().isEmpty());
     }
 

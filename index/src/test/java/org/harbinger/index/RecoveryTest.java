@@ -17,7 +17,7 @@ import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -146,13 +146,15 @@ class RecoveryTest {
                 .forEach(server -> cluster.await(cluster.admin().drain(server, true)));
         List<Sensor> sensors = cluster.register(300);
         cluster.settle();
-        for (int added = 7; partitionApartFromMap(cluster.node().topology()).isEmpty(); added++) {
+        for (int added = 7;
+                partitionApartFromMetadata(cluster.node().topology()).isEmpty();
+                added++) {
             assertThat(added).isLessThan(20);
             cluster.start("s" + added);
             cluster.settle();
         }
         Topology topology = cluster.node().topology();
-        List<String> lost = partitionApartFromMap(topology).orElseThrow();
+        List<String> lost = partitionApartFromMetadata(topology).orElseThrow();
         List<Sensor> surviving = sensors.stream()
                 .filter(one -> !lost.containsAll(
                         topology.shardAt(KIND, Cells.of(one.lat(), one.lon())).members()))
@@ -178,7 +180,7 @@ class RecoveryTest {
         List<String> lost = sensors.stream()
                 .map(one ->
                         topology.shardAt(KIND, Cells.of(one.lat(), one.lon())).members())
-                .filter(members -> !members.containsAll(topology.membersOf(Topology.MAP_GROUP)))
+                .filter(members -> !members.containsAll(topology.membersOf(Topology.METADATA_GROUP)))
                 .findFirst()
                 .orElseThrow();
 
@@ -222,7 +224,7 @@ class RecoveryTest {
         cluster.settle();
         Topology topology = cluster.node().topology();
         List<String> others = cluster.running().stream()
-                .filter(server -> !topology.membersOf(Topology.MAP_GROUP).contains(server))
+                .filter(server -> !topology.membersOf(Topology.METADATA_GROUP).contains(server))
                 .toList();
         String lost = others.getFirst();
         List<String> partners = topology.groups().stream()
@@ -286,10 +288,10 @@ class RecoveryTest {
         }
     }
 
-    private static Optional<List<String>> partitionApartFromMap(Topology topology) {
+    private static Optional<List<String>> partitionApartFromMetadata(Topology topology) {
         return topology.directoryGroups().stream()
                 .map(group -> List.copyOf(group.getMembersList()))
-                .filter(servers -> !servers.containsAll(topology.membersOf(Topology.MAP_GROUP)))
+                .filter(servers -> !servers.containsAll(topology.membersOf(Topology.METADATA_GROUP)))
                 .findFirst();
     }
 }

@@ -8,14 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.OperatorTokens;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.OperatorTokens;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A forced recovery of the map replaces the operator's token. */
+/** A forced recovery of the metadata replaces the operator's token. */
 class RecoveryTokenTest {
     private static final List<String> LOST = List.of("s0", "s1");
 
@@ -28,7 +28,7 @@ class RecoveryTokenTest {
         loseTwo();
 
         assertThat(cluster.refusal(recover(offered)).parameter()).isEqualTo(OperatorTokens.NEW_TOKEN);
-        assertThat(map().epoch()).isZero();
+        assertThat(metadata().epoch()).isZero();
     }
 
     @Test
@@ -39,7 +39,7 @@ class RecoveryTokenTest {
 
         cluster.await(recover("new"));
 
-        assertThat(map().keys()).extracting(ApiKey::name).containsExactly("app");
+        assertThat(metadata().keys()).extracting(ApiKey::name).containsExactly("app");
     }
 
     @Test
@@ -50,8 +50,8 @@ class RecoveryTokenTest {
 
         cluster.await(cluster.admin().forceRecovery(List.of("s0"), "new", true));
 
-        assertThat(map().epoch()).isPositive();
-        assertThat(map().operatorTokenHash()).isEqualTo("hash");
+        assertThat(metadata().epoch()).isPositive();
+        assertThat(metadata().operatorTokenHash()).isEqualTo("hash");
     }
 
     @Test
@@ -59,16 +59,16 @@ class RecoveryTokenTest {
         loseTwo();
         runUntil(recover("new"), this::hasSavedNewToken);
         restartSurvivor();
-        assertThat(OperatorTokens.replacedByRecovery(map())).containsExactly("hash");
+        assertThat(OperatorTokens.replacedByRecovery(metadata())).containsExactly("hash");
 
         // A lone survivor that restarts must be forced again.
         assertThat(cluster.refusal(recover("new")).parameter()).isEqualTo(OperatorTokens.NEW_TOKEN);
         CompletableFuture<List<String>> again = recover("newer");
-        runUntil(again, map -> map.operatorTokenHash().equals("newer"));
-        assertThat(OperatorTokens.replacedByRecovery(map())).containsExactly("hash", "new");
+        runUntil(again, metadata -> metadata.operatorTokenHash().equals("newer"));
+        assertThat(OperatorTokens.replacedByRecovery(metadata())).containsExactly("hash", "new");
         cluster.await(again);
 
-        assertThat(OperatorTokens.replacedByRecovery(map())).isEmpty();
+        assertThat(OperatorTokens.replacedByRecovery(metadata())).isEmpty();
         cluster.assertHolds(sensors);
     }
 
@@ -79,8 +79,8 @@ class RecoveryTokenTest {
 
         cluster.await(recover(""));
 
-        assertThat(map().isRecovering()).isFalse();
-        assertThat(map().operatorTokenHash()).isEqualTo("new");
+        assertThat(metadata().isRecovering()).isFalse();
+        assertThat(metadata().operatorTokenHash()).isEqualTo("new");
     }
 
     @Test
@@ -90,8 +90,8 @@ class RecoveryTokenTest {
 
         cluster.await(cluster.admin().setOperatorTokenHash("by hand"));
 
-        assertThat(map().isRecovering()).isTrue();
-        assertThat(OperatorTokens.replacedByRecovery(map())).isEmpty();
+        assertThat(metadata().isRecovering()).isTrue();
+        assertThat(OperatorTokens.replacedByRecovery(metadata())).isEmpty();
     }
 
     @Test
@@ -99,16 +99,16 @@ class RecoveryTokenTest {
         loseTwo();
         runUntil(recover("new"), Topology::isRecovering);
         restartSurvivor();
-        assertThat(map().operatorTokenHash()).isEqualTo("hash");
+        assertThat(metadata().operatorTokenHash()).isEqualTo("hash");
 
         assertThat(cluster.refusal(recover("")).parameter()).isEqualTo(OperatorTokens.NEW_TOKEN);
         cluster.await(recover("newer"));
 
-        assertThat(map().operatorTokenHash()).isEqualTo("newer");
+        assertThat(metadata().operatorTokenHash()).isEqualTo("newer");
         cluster.assertHolds(sensors);
     }
 
-    /** The front let the request in by an older copy of the map than the survivor's log. */
+    /** The front let the request in by an older copy of the metadata than the survivor's log. */
     @Test
     void shouldNotLetATokenThatHadBeenReplacedChooseTheNext() {
         cluster.await(cluster.admin().setOperatorTokenHash("second"));
@@ -120,7 +120,7 @@ class RecoveryTokenTest {
         assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
         cluster.await(new TokenHolder("second")
                 .at(cluster.node(), node -> node.admin().forceRecovery(LOST, "third", true)));
-        assertThat(map().operatorTokenHash()).isEqualTo("third");
+        assertThat(metadata().operatorTokenHash()).isEqualTo("third");
     }
 
     private void loseTwo() {
@@ -128,13 +128,13 @@ class RecoveryTokenTest {
         LOST.forEach(server -> cluster.machine(server).losePower());
     }
 
-    private boolean hasSavedNewToken(Topology map) {
-        return map.operatorTokenHash().equals("new")
+    private boolean hasSavedNewToken(Topology metadata) {
+        return metadata.operatorTokenHash().equals("new")
                 && cluster.node().revocations().areSaved();
     }
 
     private void runUntil(CompletableFuture<?> run, Predicate<Topology> reached) {
-        while (!reached.test(map())) {
+        while (!reached.test(metadata())) {
             assertThat(run).isNotDone();
             cluster.sim.runFor(Duration.ofNanos(50_000));
         }
@@ -150,7 +150,7 @@ class RecoveryTokenTest {
         return cluster.admin().forceRecovery(LOST, newTokenHash, true);
     }
 
-    private Topology map() {
+    private Topology metadata() {
         return cluster.node().topology();
     }
 }

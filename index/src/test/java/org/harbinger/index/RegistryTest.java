@@ -31,7 +31,7 @@ import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.Registry.Saved;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.junit.jupiter.api.Test;
 
 /** The registry and the operator's settings, on a simulated cluster without faults. */
@@ -199,8 +199,11 @@ class RegistryTest {
                     cluster.node("s3").admin().putGateways(List.of(new Gateway("east", address, 5, false)));
             cluster.await(cluster.node("s" + round % 3)
                     .admin()
-                    .changeGateways(map -> List.of(new Gateway(
-                            "east", Objects.requireNonNull(map.gateway("east")).address(), 5, true))));
+                    .changeGateways(metadata -> List.of(new Gateway(
+                            "east",
+                            Objects.requireNonNull(metadata.gateway("east")).address(),
+                            5,
+                            true))));
             cluster.await(moved);
 
             assertThat(cluster.await(cluster.admin().currentTopology()).gateway("east"))

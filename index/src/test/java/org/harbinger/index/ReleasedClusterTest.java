@@ -17,9 +17,9 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.SimDisk;
@@ -165,7 +165,7 @@ class ReleasedClusterTest {
         assertWhole(site.boxes);
     }
 
-    /** A recovery in 0.1.0 turned the map back, and left the groups that it forgot on the lost servers. */
+    /** A recovery in 0.1.0 turned the metadata back, and left the groups that it forgot on the lost servers. */
     @Test
     void shouldGiveANewGroupNoIdThatAForgottenOneMayHave() throws IOException {
         List<Site.Box> boxes = unpack();

@@ -23,8 +23,8 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.index.map.BackupMark;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.Settings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,7 +146,7 @@ class RestoreTest {
         assertThat(cluster.listAll()).extracting(Registered::sensor).containsExactlyInAnyOrderElementsOf(sensors);
     }
 
-    /** Gives the map's leader, which has lost only its link to that other server. */
+    /** Gives the metadata leader, which has lost only its link to that other server. */
     private static String cutOffFromAShardsLeader(TestCluster cluster) {
         cluster.await(cluster.admin().changeSettings(_ -> PATIENT));
         var groups = cluster.settle().groups();

@@ -7,27 +7,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.harbinger.index.admin.Admin;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** What a server has once refused, it still refuses after a power cut that leaves the map without a leader. */
+/** What a server has once refused, it still refuses after a power cut that leaves the metadata without a leader. */
 class SavedRevocationTest {
     private final TestCluster cluster = new TestCluster(1, 4);
 
     enum Revocation {
-        KEY(admin -> admin.deleteKey("app"), map -> map.keyWithHash("secret") == null),
-        SECRET(admin -> admin.putKey(new ApiKey("app", "other", 5)), map -> map.keyWithHash("secret") == null),
+        KEY(admin -> admin.deleteKey("app"), metadata -> metadata.keyWithHash("secret") == null),
+        SECRET(
+                admin -> admin.putKey(new ApiKey("app", "other", 5)),
+                metadata -> metadata.keyWithHash("secret") == null),
         TOKEN(
                 admin -> admin.setOperatorTokenHash("other"),
-                map -> map.operatorTokenHash().equals("other")),
+                metadata -> metadata.operatorTokenHash().equals("other")),
         ANONYMOUS(
                 admin -> admin.changeSettings(SavedRevocationTest::keysOnly),
-                map -> map.settings().anonymousQueriesPerSecond() == 0);
+                metadata -> metadata.settings().anonymousQueriesPerSecond() == 0);
 
         @SuppressWarnings("ImmutableEnumChecker") // A lambda without state.
         final Function<Admin, CompletableFuture<?>> make;

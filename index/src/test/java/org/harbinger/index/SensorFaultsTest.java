@@ -24,7 +24,7 @@ import org.harbinger.core.ledger.Ledger;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry.ModelUpload;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;

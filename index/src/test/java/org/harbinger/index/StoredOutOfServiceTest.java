@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A dock's word that it is out of service reaches the servers long after it was said. */
+/** A dock's observation that it is out of service reaches the servers long after it was said. */
 class StoredOutOfServiceTest {
     private static final int NEVER_READ = -1;
 
@@ -34,7 +34,7 @@ class StoredOutOfServiceTest {
         assertThat(rows.probability(0)).isZero();
     }
 
-    /** The reference gateway gives ten years to a word that it cannot date. */
+    /** The reference gateway gives ten years to an observation that it cannot date. */
     @ParameterizedTest
     @ValueSource(longs = {3_653 * 86_400_000L, Long.MAX_VALUE, -1})
     void shouldMatchNothingAfterAnAnswerOfUnknownAge(long ageMillis) {
@@ -66,7 +66,7 @@ class StoredOutOfServiceTest {
         }
         cluster.demand(dock);
         cluster.runSeconds(5);
-        // Or a read would bring a newer word.
+        // Or a read would bring a newer observation.
         cluster.await(cluster.registry()
                 .put(new Sensor("d", dock.kind(), "north", dock.lat(), dock.lon(), "", 0, 30, true).withReports(true)));
         cluster.machine("s0").crash();

@@ -8,27 +8,27 @@ import java.util.function.Predicate;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
- * A loss of servers that strands some groups of three, but not the map.
+ * A loss of servers that strands some groups of three, but not the metadata.
  *
  * @param holders those of one group; all but the first {@code survivors} are lost
  */
-record StrandedGroups(Topology map, List<String> holders, int survivors) {
+record StrandedGroups(Topology metadata, List<String> holders, int survivors) {
     /** Picks such a loss at random, among those that pass {@code test}. */
     static StrandedGroups any(TestCluster cluster, int survivors, Random random, Predicate<StrandedGroups> test) {
-        Topology map = cluster.node().topology();
+        Topology metadata = cluster.node().topology();
         List<StrandedGroups> losses = new ArrayList<>();
-        for (GroupEntry group : map.groups()) {
+        for (GroupEntry group : metadata.groups()) {
             for (int turn = 0; turn < group.getMembersCount(); turn++) {
                 List<String> holders = new ArrayList<>(group.getMembersList());
                 Collections.rotate(holders, turn);
-                losses.add(new StrandedGroups(map, holders, survivors));
+                losses.add(new StrandedGroups(metadata, holders, survivors));
             }
         }
-        losses.removeIf(loss -> loss.includesTheMap() || !test.test(loss));
+        losses.removeIf(loss -> loss.includesTheMetadata() || !test.test(loss));
         return losses.get(random.nextInt(losses.size()));
     }
 
@@ -39,7 +39,7 @@ record StrandedGroups(Topology map, List<String> holders, int survivors) {
     /** A split cuts at a sensor's own cell, so even the smallest area around that one touches two shards. */
     boolean touches(Query query) {
         Cells.Footprint footprint = new Cells.Footprint(query.area());
-        return map.shardsOf(query.kind()).stream()
+        return metadata.shardsOf(query.kind()).stream()
                 .anyMatch(shard -> includes(shard.members()) && footprint.touches(shard.fromCell(), shard.toCell()));
     }
 
@@ -49,21 +49,22 @@ record StrandedGroups(Topology map, List<String> holders, int survivors) {
 
     /** Whether a server is all that is left of some group. */
     boolean isNeededByAGroup(String server) {
-        return map.groups().stream()
+        return metadata.groups().stream()
                 .map(GroupEntry::getMembersList)
                 .anyMatch(members -> includes(members) && members.contains(server));
     }
 
-    boolean includesTheMap() {
-        return includes(map.membersOf(Topology.MAP_GROUP));
+    boolean includesTheMetadata() {
+        return includes(metadata.membersOf(Topology.METADATA_GROUP));
     }
 
     boolean includesAPartition() {
-        return map.directoryGroups().stream().anyMatch(partition -> includes(partition.getMembersList()));
+        return metadata.directoryGroups().stream().anyMatch(partition -> includes(partition.getMembersList()));
     }
 
     private List<String> holdersOf(Sensor sensor) {
-        return map.shardAt(sensor.kind(), Cells.of(sensor.lat(), sensor.lon())).members();
+        return metadata.shardAt(sensor.kind(), Cells.of(sensor.lat(), sensor.lon()))
+                .members();
     }
 
     private boolean includes(List<String> members) {

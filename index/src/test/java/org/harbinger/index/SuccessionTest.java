@@ -1,7 +1,7 @@
 package org.harbinger.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.harbinger.index.MapWaits.startAfter;
+import static org.harbinger.index.MetadataWaits.startAfter;
 
 import java.time.Duration;
 import java.util.List;
@@ -79,7 +79,7 @@ class SuccessionTest {
                 () -> cluster.running().stream()
                         .anyMatch(server -> cluster.node(server).topology().isRecovering()),
                 Duration.ofMinutes(2));
-        MapWaits.restart(cluster, cluster.running(), 0);
+        MetadataWaits.restart(cluster, cluster.running(), 0);
 
         cluster.await(recover(lost, false));
 
@@ -91,7 +91,7 @@ class SuccessionTest {
     void shouldShutTheLostServersOutAfterARecoveryFromAMajority(boolean anotherSurvivorStarts) {
         List<String> lost = lose(2);
         SimDisk.Image before = cluster.machine("s2").disk().copy();
-        MapWaits.powerCut(cluster, cluster.running(), 0);
+        MetadataWaits.powerCut(cluster, cluster.running(), 0);
         cluster.await(recover(lost, false));
         assertThat(paused()).isEmpty();
         cluster.running().forEach(server -> cluster.machine(server).losePower());
@@ -100,8 +100,10 @@ class SuccessionTest {
         startAfter(cluster, anotherSurvivorStarts ? List.of("s0", "s1", "s2", "s3") : List.of("s0", "s1", "s2"), 0);
 
         for (String server : cluster.running()) {
-            boolean servesAsTheOldCluster = cluster.await(
-                    cluster.node(server).admin().currentTopology().handle((map, _) -> map != null && map.epoch() == 0));
+            boolean servesAsTheOldCluster = cluster.await(cluster.node(server)
+                    .admin()
+                    .currentTopology()
+                    .handle((metadata, _) -> metadata != null && metadata.epoch() == 0));
             assertThat(servesAsTheOldCluster).as(server).isFalse();
         }
     }

@@ -22,8 +22,8 @@ import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.calls.Ticket;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.ModelUpload;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,7 +89,7 @@ class TicketsTest {
         cluster.await(cluster.registry().put(DOCK));
         cluster.settle();
         String held = ticket();
-        String leader = mapLeader();
+        String leader = metadataLeader();
         cluster.machine(leader).crash();
         cluster.await(send(ticket(), 2, pair.later));
         cluster.running().forEach(server -> cluster.machine(server).losePower());
@@ -112,7 +112,7 @@ class TicketsTest {
         cluster.settle();
         List<Long> numbers = new ArrayList<>();
         for (int round = 0; round < 20; round++) {
-            Machine leader = cluster.machine(mapLeader());
+            Machine leader = cluster.machine(metadataLeader());
             numbers.add(numberFrom(leader.name()));
             switch (random.nextInt(4)) {
                 case 0 -> leader.pause();
@@ -133,7 +133,7 @@ class TicketsTest {
     @Test
     void shouldIssueTicketsWithoutChangingTheMapAndBesideACutLink() {
         cluster.settle();
-        String leader = mapLeader();
+        String leader = metadataLeader();
         String follower = leader.equals("s0") ? "s1" : "s0";
         cluster.runSeconds(70);
         var _ = ticket();
@@ -303,12 +303,12 @@ class TicketsTest {
         cluster.await(send(restoreStep, 1, node -> node.admin().markRestore(false, "b")));
     }
 
-    /** A front reads the map before it asks for a ticket, and by then the new leader may have reserved its range. */
+    /** A front reads the metadata before it asks for a ticket, and by then the new leader may have reserved its range. */
     @Test
     void shouldTakeAPlainWriteThatWaitedThroughAChangeOfLeaderIfItsSensorWasWrittenLongBefore() {
         cluster.await(cluster.registry().put(DOCK));
         cluster.settle();
-        String leader = mapLeader();
+        String leader = metadataLeader();
         IndexNode node = cluster.node(leader.equals("s0") ? "s1" : "s0");
         cluster.machine(leader).pause();
         RequestArrival waiting = new RequestArrival(node.clock(), 0, null, Terms.NONE);
@@ -336,10 +336,10 @@ class TicketsTest {
                 .number();
     }
 
-    private String mapLeader() {
+    private String metadataLeader() {
         return cluster.running().stream()
                 .filter(server -> cluster.node(server).groups().stream()
-                        .anyMatch(group -> group.id() == Topology.MAP_GROUP && group.isLeading()))
+                        .anyMatch(group -> group.id() == Topology.METADATA_GROUP && group.isLeading()))
                 .findAny()
                 .orElseThrow();
     }
@@ -358,16 +358,16 @@ class TicketsTest {
     }
 
     private List<Object> everything() {
-        Topology map = cluster.await(cluster.admin().currentTopology());
+        Topology metadata = cluster.await(cluster.admin().currentTopology());
         return List.of(
                 cluster.listAll().stream()
                         .map(one -> List.of(one.sensor(), one.modelVersion()))
                         .toList(),
                 cluster.await(cluster.registry().kindModel(TestCluster.KIND)),
-                List.copyOf(map.gateways()),
-                List.copyOf(map.kinds()),
-                List.copyOf(map.keys()),
-                map.settings(),
-                map.cluster().getRestoring());
+                List.copyOf(metadata.gateways()),
+                List.copyOf(metadata.kinds()),
+                List.copyOf(metadata.keys()),
+                metadata.settings(),
+                metadata.cluster().getRestoring());
     }
 }

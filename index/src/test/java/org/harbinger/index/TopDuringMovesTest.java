@@ -18,7 +18,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.metadata.ShardRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -21,7 +21,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,7 @@ final class Traffic {
     boolean mayHaveAdded;
 
     /**
-     * The map of a new cluster, while the old one may serve beside it. Writes then carry the new token. The old one's answers
+     * The metadata of a new cluster, while the old one may serve beside it. Writes then carry the new token. The old one's answers
      * are judged by what had been acknowledged at the {@linkplain #noteLoss loss}.
      */
     @Nullable

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.junit.jupiter.api.Test;
 
 /** One server with a small heap does not limit what the cluster holds. */

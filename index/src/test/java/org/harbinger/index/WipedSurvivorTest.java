@@ -54,12 +54,12 @@ class WipedSurvivorTest {
     void shouldNotWaitForSuchACopyBesideServersThatKnowOfTheRecovery() {
         SimDisk.Image before = recoverAndStop();
         List<String> all = List.of("s0", "s1", "s2", "s3", "s4");
-        MapWaits.startAfter(cluster, all, 0);
+        MetadataWaits.startAfter(cluster, all, 0);
         cluster.settle();
         all.forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s2").disk().restore(before);
 
-        MapWaits.startAfter(cluster, all, 120);
+        MetadataWaits.startAfter(cluster, all, 120);
 
         assertThat(cluster.listAll()).hasSize(20);
     }

@@ -10,8 +10,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 
 /** A shard is lost whole, and a write that was under way reaches its replacement before the recovery has looked at that. */
@@ -22,13 +22,14 @@ class WriteIntoReplacedShardTest {
     void shouldNotTakeASensorBackToWhereItWasLongBefore() {
         List<Sensor> sensors = cluster.register(200);
         cluster.settle();
-        Topology map = cluster.node().topology();
-        ShardRange doomed = map.shardsOf(KIND).stream()
-                .filter(shard -> shard.members().stream().noneMatch(map.membersOf(Topology.MAP_GROUP)::contains))
+        Topology metadata = cluster.node().topology();
+        ShardRange doomed = metadata.shardsOf(KIND).stream()
+                .filter(shard ->
+                        shard.members().stream().noneMatch(metadata.membersOf(Topology.METADATA_GROUP)::contains))
                 .findFirst()
                 .orElseThrow();
         Sensor resident = first(sensors, group -> group == doomed.group());
-        Sensor moved = first(sensors, group -> !doomed.members().containsAll(map.membersOf(group)));
+        Sensor moved = first(sensors, group -> !doomed.members().containsAll(metadata.membersOf(group)));
         cluster.await(cluster.registry().put(beside(resident, moved.id())));
 
         doomed.members().forEach(server -> cluster.machine(server).crash());
@@ -49,16 +50,16 @@ class WriteIntoReplacedShardTest {
     }
 
     private boolean hasReplaced(ShardRange lost) {
-        Topology map = cluster.node().topology();
-        long group = map.shardAt(KIND, lost.fromCell()).group();
-        return group != lost.group() && map.group(group).getCreated();
+        Topology metadata = cluster.node().topology();
+        long group = metadata.shardAt(KIND, lost.fromCell()).group();
+        return group != lost.group() && metadata.group(group).getCreated();
     }
 
     private Sensor first(List<Sensor> sensors, LongPredicate isInGroup) {
-        Topology map = cluster.node().topology();
+        Topology metadata = cluster.node().topology();
         return sensors.stream()
                 .filter(one -> isInGroup.test(
-                        map.shardAt(KIND, Cells.of(one.lat(), one.lon())).group()))
+                        metadata.shardAt(KIND, Cells.of(one.lat(), one.lon())).group()))
                 .findFirst()
                 .orElseThrow();
     }

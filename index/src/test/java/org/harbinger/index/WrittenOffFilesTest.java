@@ -8,13 +8,13 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.directory.Registry.Registered;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Disk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A shard's three servers, none of which holds the map, are all lost. */
+/** A shard's three servers, none of which holds the metadata, are all lost. */
 class WrittenOffFilesTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(4, 9);
     private List<Sensor> ofShard = List.of();
@@ -24,13 +24,13 @@ class WrittenOffFilesTest {
     void loseAShard() {
         List<Sensor> sensors = cluster.register(400);
         cluster.settle();
-        Topology map = cluster.node().topology();
-        ShardRange shard = map.shardsOf(TestCluster.KIND).stream()
-                .filter(one -> Collections.disjoint(one.members(), map.membersOf(Topology.MAP_GROUP)))
+        Topology metadata = cluster.node().topology();
+        ShardRange shard = metadata.shardsOf(TestCluster.KIND).stream()
+                .filter(one -> Collections.disjoint(one.members(), metadata.membersOf(Topology.METADATA_GROUP)))
                 .findFirst()
                 .orElseThrow();
         ofShard = sensors.stream()
-                .filter(one -> map.shardAt(TestCluster.KIND, Cells.of(one.lat(), one.lon()))
+                .filter(one -> metadata.shardAt(TestCluster.KIND, Cells.of(one.lat(), one.lon()))
                         .equals(shard))
                 .toList();
         lost = shard.members();

@@ -40,7 +40,7 @@ public final class Relay implements Receiver {
     /** A probe whose deadline is further off than this is ignored, so that none is remembered for long. */
     public static final long LONGEST_DEADLINE_MILLIS = 120_000;
 
-    private static final int MOST_PATIENCE_MILLIS = 1_000;
+    private static final int MOST_TIMEOUT_MILLIS = 1_000;
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
@@ -228,7 +228,7 @@ public final class Relay implements Receiver {
             send(asker, report);
             return;
         }
-        loop.schedule(Math.min(request.getPatienceMs(), MOST_PATIENCE_MILLIS) * 1_000_000L, () -> {
+        loop.schedule(Math.min(request.getPatienceMs(), MOST_TIMEOUT_MILLIS) * 1_000_000L, () -> {
             if (!asker.answered) {
                 send(asker, report);
             }

@@ -143,18 +143,18 @@ class RelayTest {
 
     @Test
     void aPatientRequestGetsABareStatusOnlyIfNoOutcomeComesInTime() {
-        for (int patienceMillis : new int[] {400, 50}) {
+        for (int timeoutMillis : new int[] {400, 50}) {
             Bench bench = new Bench();
             Request request = Request.newBuilder()
                     .setGateway("g1")
                     .addProbes(bench.probe(1, 2_000))
-                    .setPatienceMs(patienceMillis)
+                    .setPatienceMs(timeoutMillis)
                     .build();
             bench.relay.receive(new Recorder(Role.SERVER, bench.reports), request.toByteArray());
             bench.runMillis(1_000);
 
             assertThat(bench.outcomes()).hasSize(1);
-            assertThat(bench.reports).hasSize(patienceMillis > 100 ? 1 : 2);
+            assertThat(bench.reports).hasSize(timeoutMillis > 100 ? 1 : 2);
         }
     }
 

@@ -55,7 +55,7 @@ public final class FairQueue {
 
     private static final int RECENT_STEPS = 256;
     /** Our clients give up after five seconds. */
-    private static final long BURST_PATIENCE_NANOS = 3_500_000_000L;
+    private static final long BURST_TIMEOUT_NANOS = 3_500_000_000L;
 
     /** The network counts as the limit for this long after it was last full. */
     private static final long NETWORK_BOUND_NANOS = 1_000_000_000;
@@ -65,7 +65,7 @@ public final class FairQueue {
     /** The network takes answers in bursts, and would idle between them with a shorter line. */
     private static final long NETWORK_OVERLOAD_WAIT_NANOS = 40_000_000;
     /** It sheds those that wait this long all the same. That should be rare, since it makes a refusal late. */
-    private static final long OVERLOAD_PATIENCE_NANOS = 50_000_000;
+    private static final long OVERLOAD_TIMEOUT_NANOS = 50_000_000;
 
     /** An overload is over when nothing has been refused for this long. */
     private static final long CALM_NANOS = 750_000_000;
@@ -272,7 +272,7 @@ public final class FairQueue {
         boolean hasRoom(int times, long nowNanos) {
             long waitNanos = isNetworkBound(nowNanos) ? NETWORK_OVERLOAD_WAIT_NANOS : OVERLOAD_WAIT_NANOS;
             long allowed = Math.max(stepsInLastPeriod, stepsInPeriod) * waitNanos / PACE_PERIOD_NANOS;
-            if (nowNanos - comingFromNanos >= OVERLOAD_PATIENCE_NANOS) {
+            if (nowNanos - comingFromNanos >= OVERLOAD_TIMEOUT_NANOS) {
                 comingFromNanos = nowNanos;
                 coming = 0;
             }
@@ -339,7 +339,7 @@ public final class FairQueue {
         private boolean isServingCostlyBurst() {
             return steps.getFirst().sinceNanos - stoodFromNanos < BURST_GROWTH_NANOS
                     && recentStepNanos > COSTLY_TIMES * usualStepNanos
-                    && steps.size() * recentStepNanos < BURST_PATIENCE_NANOS;
+                    && steps.size() * recentStepNanos < BURST_TIMEOUT_NANOS;
         }
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
@@ -357,14 +357,14 @@ public final class FairQueue {
                 longest = Math.max(longest, steps.size());
                 double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
                 // One long pause of the process makes every step late, and is no overload.
-                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_PATIENCE_NANOS;
+                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_TIMEOUT_NANOS;
                 if (late || steps.size() > shareAllowed * longest) {
                     noteOverload(nowNanos);
                 }
             }
             while (!steps.isEmpty()) {
                 Job first = steps.getFirst().job;
-                boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_PATIENCE_NANOS;
+                boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS;
                 if (!late && !first.closed) {
                     return;
                 }

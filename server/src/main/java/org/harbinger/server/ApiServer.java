@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.ShapeIntake;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.HostPort;
@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
 public final class ApiServer implements AutoCloseable {
-    private static final Duration DRAIN_PATIENCE = Duration.ofMillis(Query.MAX_WAIT_MILLIS + 1_000L);
+    private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(Query.MAX_WAIT_MILLIS + 1_000L);
 
-    private static final Duration MAP_PATIENCE = Duration.ofSeconds(10);
-    private static final long MAP_PAUSE_NANOS = 100_000_000;
+    private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(10);
+    private static final long METADATA_PAUSE_NANOS = 100_000_000;
 
     private final List<Route> routes = new ArrayList<>();
     private final StopNotice stopNotice = new StopNotice(System::nanoTime);
@@ -116,20 +116,20 @@ public final class ApiServer implements AutoCloseable {
 
     /** Starts to serve, over TLS unless {@code tls} is null, and returns the port. */
     public int listen(HostPort address, @Nullable SslContext tls) throws IOException {
-        awaitCurrentMap();
+        awaitCurrentMetadata();
         return front.listen(address, tls);
     }
 
-    /** A stored map may hold keys and a token that have been revoked since. It has to do only if the real one is down. */
-    private void awaitCurrentMap() {
-        long deadlineNanos = System.nanoTime() + MAP_PATIENCE.toNanos();
+    /** A stored metadata may hold keys and a token that have been revoked since. It has to do only if the real one is down. */
+    private void awaitCurrentMetadata() {
+        long deadlineNanos = System.nanoTime() + METADATA_TIMEOUT.toNanos();
         while (node.topology().version() > 0 && deadlineNanos - System.nanoTime() > 0) {
             CompletableFuture<Topology> current = node.admin().currentTopology();
             current.orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             if (current.handle((_, failure) -> failure == null).join()) {
                 return;
             }
-            LockSupport.parkNanos(MAP_PAUSE_NANOS);
+            LockSupport.parkNanos(METADATA_PAUSE_NANOS);
         }
     }
 
@@ -142,7 +142,7 @@ public final class ApiServer implements AutoCloseable {
         }
         front.beginDraining();
         node.leave().join();
-        front.finishDraining(DRAIN_PATIENCE);
+        front.finishDraining(DRAIN_TIMEOUT);
     }
 
     List<Route> routes() {

@@ -74,7 +74,7 @@ final class ClusterMetrics {
 
     private void gather() {
         CompletableFuture<Optional<Usage>> counted = ifInTime(node.usage().here());
-        status = node.leadsMap() ? ifInTime(sharedStatus.get()).join() : Optional.empty();
+        status = node.leadsMetadata() ? ifInTime(sharedStatus.get()).join() : Optional.empty();
         usage = counted.join();
     }
 

@@ -8,15 +8,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.OperatorTokens;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.OperatorTokens;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks tokens, keys and quotas against this server's copy of the map. Quotas count for each server. Thread-safe.
+ * Checks tokens, keys and quotas against this server's copy of the metadata. Quotas count for each server. Thread-safe.
  *
  * <p>Where that copy cannot be relied on, the caller gets a 503 and tries another server: while this one is too held up to hear
  * of changes, and while a crash could still undo a revocation.
@@ -43,10 +43,10 @@ final class Gatekeeper implements HttpFront.Guard {
         if (access == Route.Access.ANYONE) {
             return ApiKey.ANONYMOUS;
         }
-        // Asked first, so that a stall which ends just now has not left the map below out of date.
-        boolean stalled = node.isMapStalled();
-        Topology map = node.topology();
-        if (map.operatorTokenHash().isEmpty()) {
+        // Asked first, so that a stall which ends just now has not left the metadata below out of date.
+        boolean stalled = node.isMetadataStalled();
+        Topology metadata = node.topology();
+        if (metadata.operatorTokenHash().isEmpty()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not joined a cluster yet");
         }
         String authorization = bearer(headers);
@@ -56,19 +56,19 @@ final class Gatekeeper implements HttpFront.Guard {
             throw stalled();
         }
         if (access.isOperatorOnly() || authorization != null) {
-            checkOperator(access, map.operatorTokenHash(), authorization);
+            checkOperator(access, metadata.operatorTokenHash(), authorization);
             return ApiKey.OPERATOR;
         }
         if (access == Route.Access.PUSHER) {
-            return pushKey(map, secret).name();
+            return pushKey(metadata, secret).name();
         }
-        if (secret == null && !origins.admit(headers, map.servers())) {
+        if (secret == null && !origins.admit(headers, metadata.servers())) {
             throw unauthorized(
                     API_KEY,
                     "pages of this site need a key, unless the operator names the site in --allow-origin"
                             + " and any proxy passes on the browser's Host header");
         }
-        return checkApp(map, secret);
+        return checkApp(metadata, secret);
     }
 
     /** Any other scheme is the login of a proxy, which passes it on. */
@@ -90,12 +90,12 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     /** Pushes spend no quota, since a reading that is turned away may be lost. */
-    private ApiKey pushKey(Topology map, @Nullable String secret) {
+    private ApiKey pushKey(Topology metadata, @Nullable String secret) {
         if (secret == null) {
             throw unauthorized(
                     API_KEY, "this needs a key that was made with --push, as " + API_KEY + ", or the operator's token");
         }
-        ApiKey key = knownKey(map, secret);
+        ApiKey key = knownKey(metadata, secret);
         if (!key.mayPush()) {
             throw unauthorized(
                     API_KEY, "an app's key cannot push readings; that takes a key that was made with --push");
@@ -103,10 +103,10 @@ final class Gatekeeper implements HttpFront.Guard {
         return key;
     }
 
-    private ApiKey knownKey(Topology map, String secret) {
-        ApiKey key = map.keyWithHash(Secrets.hash(secret));
+    private ApiKey knownKey(Topology metadata, String secret) {
+        ApiKey key = metadata.keyWithHash(Secrets.hash(secret));
         if (key == null) {
-            throw refusedByMap(API_KEY, "that key is unknown, or has been revoked");
+            throw refusedByMetadata(API_KEY, "that key is unknown, or has been revoked");
         }
         return key;
     }
@@ -122,7 +122,7 @@ final class Gatekeeper implements HttpFront.Guard {
                 ? OperatorTokens.replacedByRecovery(node.topology())
                 : List.of();
         if (!standsFor(given, expected) && replaced.stream().noneMatch(hash -> standsFor(given, hash))) {
-            throw refusedByMap("Authorization", "that is not the operator's token");
+            throw refusedByMetadata("Authorization", "that is not the operator's token");
         }
     }
 
@@ -131,11 +131,11 @@ final class Gatekeeper implements HttpFront.Guard {
                 || givenHash.equals(Secrets.hash(standIn.answer(standIn.challenge(tokenHash))));
     }
 
-    private String checkApp(Topology map, @Nullable String secret) {
+    private String checkApp(Topology metadata, @Nullable String secret) {
         if (secret == null) {
-            double perSecond = map.settings().anonymousQueriesPerSecond();
+            double perSecond = metadata.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
-                throw refusedByMap(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
+                throw refusedByMetadata(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
             take(
                     ApiKey.ANONYMOUS,
@@ -144,7 +144,7 @@ final class Gatekeeper implements HttpFront.Guard {
                     "requests without a key have used their shared quota (anonymous_queries_per_s)");
             return ApiKey.ANONYMOUS;
         }
-        ApiKey key = knownKey(map, secret);
+        ApiKey key = knownKey(metadata, secret);
         if (key.queriesPerSecond() == 0) {
             throw unauthorized(API_KEY, "that key can only push readings");
         }
@@ -162,8 +162,8 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     /** A 401, if this server would still give it after a crash and is not just late. */
-    private Refusal refusedByMap(String header, String message) {
-        if (node.isMapStalled()) {
+    private Refusal refusedByMetadata(String header, String message) {
+        if (node.isMetadataStalled()) {
             return stalled();
         }
         return node.revocations().areSaved()

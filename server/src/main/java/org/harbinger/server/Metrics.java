@@ -54,7 +54,7 @@ final class Metrics implements HttpFront.Observer {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         new UptimeMetrics().bindTo(registry);
-        FunctionCounter.builder("harbinger.advice.resets", this, _ -> (double) IndexNode.adviceResets())
+        FunctionCounter.builder("harbinger.advice.resets", this, _ -> (double) IndexNode.softStateResets())
                 .description("Times that a planner's sums or a calibration failed, and were learnt again")
                 .register(registry);
     }

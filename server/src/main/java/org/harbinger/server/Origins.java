@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.Server;
+import org.harbinger.index.metadata.Server;
 
 /**
  * The sites whose pages may spend the quota of requests without a key. Immutable.

@@ -17,9 +17,9 @@ import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.calls.Ticket;
 import org.harbinger.index.directory.Registry;
-import org.harbinger.index.map.EntityTags;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.EntityTags;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -39,10 +39,10 @@ final class WriteHeaders {
     /** The paths whose writes can be conditional, each with the way from its placeholder to the thing that it names. */
     private static final Map<String, UnaryOperator<String>> THINGS = Map.of(
             "/v1/sensors/{id}", Registry::thing,
-            "/v1/gateways/{id}", MapWriter::gateway,
-            "/v1/kinds/{kind}", MapWriter::kind,
-            "/v1/keys/{name}", MapWriter::key,
-            "/v1/settings", _ -> MapWriter.SETTINGS);
+            "/v1/gateways/{id}", MetadataWriter::gateway,
+            "/v1/kinds/{kind}", MetadataWriter::kind,
+            "/v1/keys/{name}", MetadataWriter::key,
+            "/v1/settings", _ -> MetadataWriter.SETTINGS);
 
     private WriteHeaders() {}
 

@@ -34,7 +34,7 @@ import org.harbinger.client.HarbingerClient;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;

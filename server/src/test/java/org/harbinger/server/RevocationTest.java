@@ -30,9 +30,9 @@ import org.harbinger.index.NodeConfig;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.Registry;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Credentials;
@@ -223,7 +223,7 @@ class RevocationTest {
                 Admin.class,
                 node.admin(),
                 (method, result) -> method.equals("currentTopology")
-                        ? ((CompletableFuture<?>) result).whenComplete((map, _) -> cached.set((Topology) map))
+                        ? ((CompletableFuture<?>) result).whenComplete((metadata, _) -> cached.set((Topology) metadata))
                         : result);
         IndexNode restarted = overriding(IndexNode.class, node, (method, result) -> switch (method) {
             case "topology" -> cached.get();

@@ -86,7 +86,7 @@ public final class SensorImport {
     private final ExtraColumns extras;
     private final Arrivals arrivals = new Arrivals();
     private final Hemispheres sides;
-    private final Crowd crowd = new Crowd();
+    private final SwappedCoordinateCheck crowd = new SwappedCoordinateCheck();
     private final List<String> firstSwapped = new ArrayList<>();
     private long swapped;
     private long rows;
@@ -164,7 +164,8 @@ public final class SensorImport {
         sides.requireSettled(contents.prose());
         commented.settle(registry);
         if (!options.allowReplace()) {
-            Namesakes.requireFew(sample.stream().map(this::asItWillBeSent).toList(), registry);
+            IdCollisionCheck.requireFew(
+                    sample.stream().map(this::asItWillBeSent).toList(), registry);
         }
         extras.requireChosen(contents);
         return contents;
@@ -227,7 +228,7 @@ public final class SensorImport {
         long[] lines = batch.stream().mapToLong(Placed::line).toArray();
         batch.clear();
         pipeline.submit(() -> registry.putSensors(drafts, options.dryRun()), verdict -> {
-            report.add(Namesakes.advised(verdict), lines);
+            report.add(IdCollisionCheck.advised(verdict), lines);
             progress.at("Loading", report.accepted() + report.refused() + copies, rows);
         });
     }

@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A slow reply proves nothing, since a query may wait seconds for sensors. Silence does: if a request expects life and
  * nothing has come for {@link #QUIET_NANOS}, the link pings, and if the silence lasts for its patience as well, the
- * server is <em>down</em>, as it is when a connection breaks. Any word from it brings it back.
+ * server is <em>down</em>, as it is when a connection breaks. Any message from it brings it back.
  *
  * <p>A server that is cut off from the others still answers pings. It shows by losing races: a later request to another
  * server is answered first. After a few in a row it is <em>outrun</em>, and is left for a moment.
  */
 public abstract class Link {
-    public static final long USUAL_PATIENCE_NANOS = 60_000_000;
+    public static final long USUAL_TIMEOUT_NANOS = 60_000_000;
 
     private static final long QUIET_NANOS = 30_000_000;
     private static final long PING_PERIOD_WHILE_DOWN_NANOS = 200_000_000;
@@ -33,7 +33,7 @@ public abstract class Link {
     private static final long LONGEST_RAMP_NANOS = 30_000_000_000L;
 
     private final Caller caller;
-    private final long patienceNanos;
+    private final long timeoutNanos;
 
     private int underWay;
     private boolean down;
@@ -48,9 +48,9 @@ public abstract class Link {
     private long pingSentNanos;
     private @Nullable Runnable cancelPing;
 
-    protected Link(Caller caller, long patienceNanos) {
+    protected Link(Caller caller, long timeoutNanos) {
         this.caller = caller;
-        this.patienceNanos = patienceNanos;
+        this.timeoutNanos = timeoutNanos;
         this.heardNanos = caller.nowNanos();
         this.shunnedUntilNanos = heardNanos;
         this.outrunUntilNanos = heardNanos;
@@ -196,7 +196,7 @@ public abstract class Link {
         } else if (sincePingNanos > PING_TIMEOUT_NANOS) {
             cancelPing.run();
             cancelPing = null;
-        } else if (Math.min(listenedNanos - pingSentNanos, listenedNanos - heardNanos) > patienceNanos) {
+        } else if (Math.min(listenedNanos - pingSentNanos, listenedNanos - heardNanos) > timeoutNanos) {
             setDown(true, nowNanos);
         }
         return down || cancelPing != null;

@@ -132,7 +132,7 @@ class CallTest {
         int asked;
 
         Server() {
-            super(caller, USUAL_PATIENCE_NANOS);
+            super(caller, USUAL_TIMEOUT_NANOS);
         }
 
         void answerIn(long millis, Runnable reply) {

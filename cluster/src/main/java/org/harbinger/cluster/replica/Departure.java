@@ -15,7 +15,7 @@ import org.harbinger.cluster.wire.LeaderRequest;
  */
 final class Departure {
     private static final long POLL_NANOS = Duration.ofMillis(20).toNanos();
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
     private static final long NO_GROUP = -1;
 
@@ -54,7 +54,7 @@ final class Departure {
         long elapsedNanos = server.nowNanos() - sinceNanos;
         boolean done = elapsedNanos > 2 * ReplicaLane.TICK_NANOS
                 && replicas.stream().noneMatch(replica -> hasLeadToGive(replica.status()) || awaitsRemoval(replica));
-        if (done || elapsedNanos > PATIENCE_NANOS) {
+        if (done || elapsedNanos > TIMEOUT_NANOS) {
             ready.complete(null);
         } else {
             server.host().loops().getFirst().schedule(POLL_NANOS, this::look);

@@ -11,7 +11,7 @@ import org.harbinger.runtime.Clock;
  */
 final class SilentServers {
     /** TCP sends a packet that is lost twice for the third time after 600 ms. Until then a loss looks just like a cut. */
-    private static final long PATIENCE_NANOS = Duration.ofMillis(750).toNanos();
+    private static final long TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
 
     /** Questions are looked at more often than this, so a longer gap was a stall of this process, or had none open. */
     private static final long LONGEST_GAP_NANOS = 2 * QuorumReads.TICK_NANOS;
@@ -62,8 +62,8 @@ final class SilentServers {
     boolean contains(String server) {
         look();
         Silence silence = silences.get(server);
-        boolean silent = silence != null && listenedNanos - silence.sinceListenedNanos >= PATIENCE_NANOS;
-        if (silent && lookedAtNanos - heardAtNanos >= PATIENCE_NANOS) {
+        boolean silent = silence != null && listenedNanos - silence.sinceListenedNanos >= TIMEOUT_NANOS;
+        if (silent && lookedAtNanos - heardAtNanos >= TIMEOUT_NANOS) {
             all = true;
         }
         return silent;

@@ -44,7 +44,7 @@ final class Epochs {
         return known.writtenOff.getOrDefault(server, 0L);
     }
 
-    /** A server that has rejoined, and has no map yet, cannot tell who else was written off. So it doubts them all. */
+    /** A server that has rejoined, and has no metadata yet, cannot tell who else was written off. So it doubts them all. */
     boolean admits(String server, long itsEpoch) {
         long rejoined = identity.rejoinedEpoch();
         return itsEpoch >= (known.epoch < rejoined ? rejoined : writtenOffAt(server));
@@ -55,7 +55,7 @@ final class Epochs {
             return;
         }
         if (!identity.knowsEpoch()) {
-            identity.raiseEpoch(epoch); // The stored map stands in for a damaged file.
+            identity.raiseEpoch(epoch); // The stored metadata stands in for a damaged file.
         }
         known = new Known(epoch, writtenOff);
         noteOwnWriteOff(writtenOffAt(self));

@@ -63,7 +63,7 @@ public final class NetworkRpc implements Rpc {
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
     private final AtomicLong lastCall;
     private final Endpoint endpoint;
-    private final Doorkeeper door;
+    private final PeerAuthenticator door;
     private volatile Consumer<String> onUnreachable = _ -> {};
     private volatile boolean listening;
     private volatile boolean started;
@@ -76,7 +76,7 @@ public final class NetworkRpc implements Rpc {
             ClusterConfig config,
             Collection<String> seeds,
             ServerIdentity identity,
-            Doorkeeper.Folder folder,
+            PeerAuthenticator.Folder folder,
             RandomGenerator random) {
         this.host = host;
         this.allLoops = Stream.concat(host.queryLoops().stream(), host.loops().stream())
@@ -89,11 +89,11 @@ public final class NetworkRpc implements Rpc {
         this.window = new EchoWindow(host.clock(), this::echo);
         handlers.put(ECHO_SERVICE, (_, request) -> CompletableFuture.completedFuture(request));
         this.endpoint = host.network().listen(config.address(), new Inbound());
-        this.door = new Doorkeeper(host, config, endpoint.address(), seeds, identity, folder, this::dial);
+        this.door = new PeerAuthenticator(host, config, endpoint.address(), seeds, identity, folder, this::dial);
         listening = true;
     }
 
-    /** Call it once the {@link #roster} has been told what the stored map says. */
+    /** Call it once the {@link #roster} has been told what the stored metadata says. */
     public void start() {
         started = true;
     }

@@ -53,7 +53,7 @@ final class OwnName {
     private long rivalHeardNanos;
     private long rivalNamedNanos;
     private boolean takingOver;
-    private boolean isInMap;
+    private boolean isInMetadata;
 
     OwnName(
             Clock clock,
@@ -85,10 +85,10 @@ final class OwnName {
         return addresses;
     }
 
-    /** Of two processes that have never taken the name over, the one that the map names has it. */
-    synchronized void follow(Holder inMap) {
-        isInMap = self.is(inMap) && inMap.folder() != 0;
-        recall(inMap);
+    /** Of two processes that have never taken the name over, the one that the metadata names has it. */
+    synchronized void follow(Holder inMetadata) {
+        isInMetadata = self.is(inMetadata) && inMetadata.folder() != 0;
+        recall(inMetadata);
     }
 
     /** Takes a tenure that this process had reached, and did not save. */
@@ -116,7 +116,7 @@ final class OwnName {
             }
             return;
         }
-        boolean outdated = self.outranks(named) || (named.tenure() == 0 && isInMap);
+        boolean outdated = self.outranks(named) || (named.tenure() == 0 && isInMetadata);
         if (takingOver || outdated || (known != null && known.outranks(named))) {
             return;
         }
@@ -128,8 +128,8 @@ final class OwnName {
             rivalHeardNanos = heardNanos;
         }
         boolean moved = named.folder() == self.folder() || (named.folder() == 0 && hasHistory);
-        long patienceNanos = moved ? MOVED_NANOS : notice.getPatienceNanos();
-        if (notice.getSentToHolder() || nowNanos - rivalHeardNanos >= patienceNanos) {
+        long timeoutNanos = moved ? MOVED_NANOS : notice.getTimeoutNanos();
+        if (notice.getSentToHolder() || nowNanos - rivalHeardNanos >= timeoutNanos) {
             beginTakeover(named);
         } else if (!named.equals(known)) {
             LOG.warn(

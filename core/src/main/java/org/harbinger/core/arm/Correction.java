@@ -1,6 +1,6 @@
 package org.harbinger.core.arm;
 
-import org.harbinger.core.advice.Advice;
+import org.harbinger.core.softstate.SoftState;
 
 /** How many times oftener than stated something has lately happened. One thread writes; any may read. */
 final class Correction {
@@ -20,7 +20,7 @@ final class Correction {
         float kept = Math.min(1, REMEMBERED_CASES / Math.max(seen, stated));
         seen = kept * seen + happened;
         stated = kept * stated + chance;
-        Advice.requireFinite(seen / stated);
+        SoftState.requireFinite(seen / stated);
         factor = seen / stated;
     }
 

@@ -1,7 +1,7 @@
 package org.harbinger.core.arm;
 
 /**
- * How a sensor's last word could turn wrong.
+ * How a sensor's last observation could turn wrong.
  *
  * @param way 1 by rising over an edge, -1 by falling under one, and 0 by either
  * @param place that edge's, from -1 for its arm's lowest to 1 for the highest

@@ -6,13 +6,13 @@ import org.jspecify.annotations.Nullable;
  * What is known of the arm that a sensor last confirmed. Times are by the wall clock, and no promise rests on them.
  *
  * @param seq its probe's number
- * @param low with {@code high}, the edges on either side of the sensor's last word
+ * @param low with {@code high}, the edges on either side of the sensor's last observation
  * @param wordMillis when that reading or report was taken
  * @param byReport whether it was a report
  * @param savedUpMillis when the sensor will have its whole burst saved again
- * @param blindMillis for how long since the last word a report would have gone unheard, before the present spell
+ * @param blindMillis for how long since the last observation a report would have gone unheard, before the present spell
  * @param blindSinceMillis when the present such spell began, or {@link #WATCHED}
- * @param crowdedUntilMillis when its gateway last had more reports than it could hear, if that was since the last word;
+ * @param crowdedUntilMillis when its gateway last had more reports than it could hear, if that was since the last observation;
  *     otherwise 0
  * @param rushMillis when many of its gateway's sensors last began to report, or 0
  */
@@ -157,7 +157,7 @@ public record HeldArm(
                 next);
     }
 
-    /** Whether the sensor's silence since its last word has told anything. */
+    /** Whether the sensor's silence since its last observation has told anything. */
     public boolean wasWatched() {
         return blindSinceMillis > wordMillis;
     }
@@ -181,7 +181,7 @@ public record HeldArm(
         return rushMillis != 0 && nowMillis - rushMillis < AFTER_RUSH_MILLIS;
     }
 
-    /** Of its last word; above 0. */
+    /** Of its last observation; above 0. */
     float ageMillis(long nowMillis) {
         return Math.max(1, (float) (nowMillis - wordMillis));
     }

@@ -1,6 +1,6 @@
 package org.harbinger.core.arm;
 
-import org.harbinger.core.advice.Advice;
+import org.harbinger.core.softstate.SoftState;
 
 /**
  * Corrects a forecast's chance of a crossing, for its size, its age and its {@link Exit}. One thread writes; any may read.
@@ -49,7 +49,7 @@ final class Recalibration {
             }
             covariance[i][i] += covariance[i][i] < PRIOR_VARIANCE ? DRIFT_VARIANCE : 0;
         }
-        Advice.requireFinite(dot(next, next));
+        SoftState.requireFinite(dot(next, next));
         weights = next;
     }
 

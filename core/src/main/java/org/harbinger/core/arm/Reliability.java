@@ -28,7 +28,7 @@ final class Reliability {
 
     private static final float TREND_REPORTS = 12;
 
-    /** A look that is to be tested, if the sensor has said nothing since its word of this time. */
+    /** A look that is to be tested, if the sensor has said nothing since its observation of this time. */
     private record Look(int slot, long wordMillis, long number, long atMillis) {}
 
     private final Arms arms;

@@ -54,7 +54,7 @@ public final class Alerts {
         float[] centre = Districts.pointAt(reach.lat(), reach.lon());
         for (District district : districts.all()) {
             boolean knows = isLately(district.alertedMillis, nowMillis)
-                    || district.courses.turnedSince(nowMillis - SAME_FRONT_MILLIS) > 0.5f;
+                    || district.hypotheses.turnedSince(nowMillis - SAME_FRONT_MILLIS) > 0.5f;
             // Until a sensor has been read twice, the whole shard is one district that has no place.
             boolean near = district.drawnSensors == 0
                     || district.metersTo(centre) < reach.radiusMeters() + district.radiusMeters;

@@ -5,7 +5,7 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.ValueEstimate;
-import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.forecast.ModelRows.ModelScratch;
 import org.harbinger.core.search.ForecastTime;
 import org.jspecify.annotations.Nullable;
 
@@ -56,17 +56,17 @@ final class CachedChances {
     }
 
     /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */
-    void test(Desk desk, int slot, double value, long timeMillis) {
+    void test(ModelScratch scratch, int slot, double value, long timeMillis) {
         chances.testTrial(slot, value, timeMillis);
         double[] edges = asked.all().clone();
         int count = 0;
         for (double edge : edges) {
-            if (present.wasAsked(desk, slot, edge) || ahead.wasAsked(desk, slot, edge)) {
+            if (present.wasAsked(scratch, slot, edge) || ahead.wasAsked(scratch, slot, edge)) {
                 edges[count++] = edge;
             }
         }
         if (count > 0) {
-            chances.test(desk, slot, Arrays.copyOf(edges, count), value, timeMillis);
+            chances.test(scratch, slot, Arrays.copyOf(edges, count), value, timeMillis);
         }
     }
 

@@ -3,7 +3,7 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.util.Arrays;
 import org.harbinger.api.Family;
-import org.harbinger.core.advice.Advice;
+import org.harbinger.core.softstate.SoftState;
 
 /**
  * Makes stated chances come true as often as they say. Each reading tests what this replica had stated about its sensor,
@@ -56,7 +56,7 @@ final class Calibrator {
     /** More than this is a broken model. Mending that at once would hide it from the estimate of errors, and its warning. */
     private static final float LARGEST_SPELL = 2.5f;
 
-    /** A district's courses learn from the same readings, and a few dozen of two states would mostly add noise to that. */
+    /** A district's hypotheses learn from the same readings, and a few dozen of two states would mostly add noise to that. */
     private static final float STATE_SPELL_WEIGHT = 0.25f;
 
     private static final float LAG_MILLIS = Profile.HOUR_MILLIS / 4f;
@@ -192,7 +192,7 @@ final class Calibrator {
             corrected[cell] = stated + (Math.abs(stated) >= RARE ? riskier * raised : lasting[cell] + spell);
         }
         for (float cell : corrected) {
-            Advice.requireFinite(cell);
+            SoftState.requireFinite(cell);
         }
         shifts = orderedShifts(corrected);
     }

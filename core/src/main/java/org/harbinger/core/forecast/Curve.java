@@ -139,7 +139,7 @@ final class Curve {
         return width > 1 ? 0 : last > 0 ? 0.5f : -0.5f;
     }
 
-    /** A steady drift outgrows a sensor's own wandering as the root of the time, until it has run its course. */
+    /** A steady drift outgrows a sensor's own wandering as the root of the time, until it has run its hypothesis. */
     private float driftOnCentres(int knot) {
         return Maths.sqrt(Math.min(1, (float) ageMillisAt(knot) / STRIDE_MILLIS));
     }

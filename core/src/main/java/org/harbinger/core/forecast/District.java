@@ -23,9 +23,9 @@ final class District implements Districts.Area {
     private float radiiPerDegree;
 
     final IntArrayList slots = new IntArrayList();
-    final Weather drift = new Weather();
-    final Weather spread = new Weather();
-    final Courses courses = new Courses();
+    final ResidualFilter drift = new ResidualFilter();
+    final ResidualFilter spread = new ResidualFilter();
+    final ChangepointHypotheses hypotheses = new ChangepointHypotheses();
     final ObservedShifts observed = new ObservedShifts();
     volatile Outlook outlook = Outlook.CALM;
     volatile Hedge hedge = Hedge.NONE;
@@ -85,23 +85,23 @@ final class District implements Districts.Area {
         return Maths.sqrt(sum);
     }
 
-    void adopt(Course course) {
-        courses.adopt(course);
+    void adopt(ChangepointHypothesis hypothesis) {
+        hypotheses.adopt(hypothesis);
         publishSettled();
     }
 
     void rescale(FloatUnaryOperator newDistance, long nowMillis) {
-        courses.rescale(newDistance, nowMillis);
+        hypotheses.rescale(newDistance, nowMillis);
         publishSettled();
     }
 
     /** Until its next reading, it is taken to have no doubt that one would settle. */
     private void publishSettled() {
-        outlook = Outlook.of(courses, courses.readMillis(), Maths.HUGE, 1);
+        outlook = Outlook.of(hypotheses, hypotheses.readMillis(), Maths.HUGE, 1);
     }
 
     int bytes() {
-        return Integer.BYTES + 4 * Float.BYTES + 2 * Weather.BYTES + courses.bytes() + evidenceBytes();
+        return Integer.BYTES + 4 * Float.BYTES + 2 * ResidualFilter.BYTES + hypotheses.bytes() + evidenceBytes();
     }
 
     int evidenceBytes() {
@@ -112,10 +112,10 @@ final class District implements Districts.Area {
         Floats.write(out.putInt(drawnSensors).putFloat(radiusMeters), centre);
         drift.write(out);
         spread.write(out);
-        courses.write(out);
+        hypotheses.write(out);
     }
 
-    /** What it knows of moves besides its courses. */
+    /** What it knows of moves besides its hypotheses. */
     void writeEvidence(ByteBuffer out) {
         observed.write(out);
     }
@@ -132,7 +132,7 @@ final class District implements Districts.Area {
         district.locate();
         district.drift.read(in);
         district.spread.read(in);
-        district.courses.read(in);
+        district.hypotheses.read(in);
         district.publishSettled();
         return district;
     }

@@ -15,7 +15,7 @@ enum Envelope {
     CORRECTED_KIND_MODEL('C', 1, 1, "kind model"),
     /**
      * Version 3 had one liveliness and a watch for storms in place of what neighbours share. Version 4 ended before the
-     * onset and the evidence that districts keep besides their courses.
+     * onset and the evidence that districts keep besides their hypotheses.
      */
     SHARED_STATE('F', 3, 5, "forecast state");
 

@@ -62,7 +62,7 @@ public final class Fitter {
         SplittableRandom random = new SplittableRandom(seed);
         Trainer trainer = new Trainer(Predictor.untrained(kind, random.nextLong()), WEIGHT_DECAY);
         KindModel model = new KindModel(trainer.network(), Rhythm.fit(kind, usable), hours >= LEAST_HOURS);
-        List<Rehearsal> rehearsals = Stream.generate(() -> new Rehearsal(kind, model, usable, random))
+        List<TrainingExamples> rehearsals = Stream.generate(() -> new TrainingExamples(kind, model, usable, random))
                 .limit(REHEARSALS)
                 .toList();
         for (long example = 0; example < examples; example++) {

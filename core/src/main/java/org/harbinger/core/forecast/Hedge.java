@@ -1,7 +1,7 @@
 package org.harbinger.core.forecast;
 
 /**
- * What no course foresees. Near a move, a sensor may be reached before any reading shows it, or be let go, or follow in a
+ * What no hypothesis foresees. Near a move, a sensor may be reached before any reading shows it, or be let go, or follow in a
  * way of its own. So a small part of its forecast is that it has gone about as far as the move, in either direction.
  *
  * @param nearness from 0 to 1, the greatest disturbance of any district, lessened by its distance

@@ -1,11 +1,11 @@
 package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
-import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.forecast.ModelRows.ModelScratch;
 import org.harbinger.core.search.ForecastTime;
 
 /**
- * Which times a {@link SketchCache} forecasts, and for how long it keeps the result. Each method takes a desk on which
+ * Which times a {@link SketchCache} forecasts, and for how long it keeps the result. Each method takes a scratch on which
  * {@link Chances#load} has put the sensor as of now, and the outlook which that returned.
  */
 sealed interface Horizon {
@@ -19,23 +19,23 @@ sealed interface Horizon {
     int times();
 
     /** The timing of a sketch that is made now. */
-    Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis);
+    Timing timing(ModelScratch scratch, int slot, Outlook outlook, long nowMillis);
 
-    /** The chance of being at least at an edge, at one of the times. It holds until the desk is used again. */
-    Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time);
+    /** The chance of being at least at an edge, at one of the times. It holds until the scratch is used again. */
+    Double2FloatFunction forecast(ModelScratch scratch, int slot, Outlook outlook, Timing timing, int time);
 
     /** The timing of a sketch whose chances are known. */
     default Timing shortened(Timing timing, Sketch sketch, long nowMillis) {
         return timing;
     }
 
-    /** Gives the desk's sketch its whole life back, if that was {@link #shortened} and the sketch is still right. */
-    default Timing prolonged(Desk desk, int slot, Outlook outlook, Timing timing, long nowMillis) {
+    /** Gives the scratch's sketch its whole life back, if that was {@link #shortened} and the sketch is still right. */
+    default Timing prolonged(ModelScratch scratch, int slot, Outlook outlook, Timing timing, long nowMillis) {
         return timing;
     }
 
     private static int lifeSeconds(Outlook outlook) {
-        return outlook.courses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS;
+        return outlook.hypotheses().isEmpty() ? CALM_SECONDS : MOVED_SECONDS;
     }
 
     /** For queries about now: the two ends of the straight part of the forecast from now on. */
@@ -53,10 +53,10 @@ sealed interface Horizon {
         }
 
         @Override
-        public Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis) {
-            long ageMillis = desk.track.ageMillis(nowMillis);
-            long straightMillis = desk.curve.ageMillisAt(desk.curve.knotBefore(ageMillis) + 1) - ageMillis;
-            int seconds = nowMillis < desk.track.lastMillis
+        public Timing timing(ModelScratch scratch, int slot, Outlook outlook, long nowMillis) {
+            long ageMillis = scratch.track.ageMillis(nowMillis);
+            long straightMillis = scratch.curve.ageMillisAt(scratch.curve.knotBefore(ageMillis) + 1) - ageMillis;
+            int seconds = nowMillis < scratch.track.lastMillis
                     ? 1
                     : Math.clamp(Math.ceilDiv(straightMillis, 1000), 1, lifeSeconds(outlook));
             if (chances.isChanging(slot, nowMillis)) {
@@ -69,9 +69,9 @@ sealed interface Horizon {
         }
 
         @Override
-        public Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time) {
+        public Double2FloatFunction forecast(ModelScratch scratch, int slot, Outlook outlook, Timing timing, int time) {
             long atMillis = timing.millisAt(time);
-            return edge -> chances.atLeast(desk, slot, outlook, edge, atMillis);
+            return edge -> chances.atLeast(scratch, slot, outlook, edge, atMillis);
         }
 
         @Override
@@ -81,25 +81,27 @@ sealed interface Horizon {
         }
 
         @Override
-        public Timing prolonged(Desk desk, int slot, Outlook outlook, Timing timing, long nowMillis) {
+        public Timing prolonged(ModelScratch scratch, int slot, Outlook outlook, Timing timing, long nowMillis) {
             Timing whole = timing.lasting(timing.stepSeconds());
             boolean holds = !timing.covers(nowMillis)
                     && whole.covers(nowMillis)
-                    && isStillRight(desk, slot, outlook, timing, leastSure(desk.sketch, false), nowMillis)
-                    && isStillRight(desk, slot, outlook, timing, leastSure(desk.sketch, true), nowMillis);
+                    && isStillRight(scratch, slot, outlook, timing, leastSure(scratch.sketch, false), nowMillis)
+                    && isStillRight(scratch, slot, outlook, timing, leastSure(scratch.sketch, true), nowMillis);
             return holds ? whole : timing;
         }
 
-        private boolean isStillRight(Desk desk, int slot, Outlook outlook, Timing timing, int point, long nowMillis) {
+        private boolean isStillRight(
+                ModelScratch scratch, int slot, Outlook outlook, Timing timing, int point, long nowMillis) {
             if (point < 0) {
                 return true;
             }
-            Sketch sketch = desk.sketch;
+            Sketch sketch = scratch.sketch;
             float along = (nowMillis - timing.startMillis()) / (1000f * timing.stepSeconds());
             float kept = (1 - along) * LogOdds.chance(sketch.levels[0][point])
                     + along * LogOdds.chance(sketch.levels[1][point]);
             return Math.abs(kept
-                            - chances.atLeast(desk, slot, outlook, sketch.edgeAt(sketch.positions[point]), nowMillis))
+                            - chances.atLeast(
+                                    scratch, slot, outlook, sketch.edgeAt(sketch.positions[point]), nowMillis))
                     < TOLERANCE;
         }
 
@@ -128,14 +130,14 @@ sealed interface Horizon {
         }
 
         @Override
-        public Timing timing(Desk desk, int slot, Outlook outlook, long nowMillis) {
+        public Timing timing(ModelScratch scratch, int slot, Outlook outlook, long nowMillis) {
             int seconds = chances.isChanging(slot, nowMillis) ? CHANGING_SECONDS : lifeSeconds(outlook);
             return new Timing(nowMillis, STEP_SECONDS, seconds);
         }
 
         @Override
-        public Double2FloatFunction forecast(Desk desk, int slot, Outlook outlook, Timing timing, int time) {
-            return chances.forecast(desk, slot, new ForecastTime(timing.startMillis(), timing.millisAt(time)));
+        public Double2FloatFunction forecast(ModelScratch scratch, int slot, Outlook outlook, Timing timing, int time) {
+            return chances.forecast(scratch, slot, new ForecastTime(timing.startMillis(), timing.millisAt(time)));
         }
     }
 }

@@ -78,7 +78,7 @@ final class Learner {
         return readings > 0;
     }
 
-    /** The newest model, as it forecasts under a spread of {@link Weather}. */
+    /** The newest model, as it forecasts under a spread of {@link ResidualFilter}. */
     KindModel widened(float spread) {
         NeuralNet network = published.network().copy();
         widen(network, spread);

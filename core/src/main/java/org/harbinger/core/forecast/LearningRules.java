@@ -6,7 +6,7 @@ public enum LearningRules {
     RELEASED,
     /** A change of scale drops every move, second readings can shrink a move or put off its time, and a doubtful slope is news. */
     FORGETFUL,
-    /** Only a district's own courses hold its moves, and an early reading is learnt as if values jumped. */
+    /** Only a district's own hypotheses hold its moves, and an early reading is learnt as if values jumped. */
     UNGUARDED,
     CURRENT;
 
@@ -22,7 +22,7 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
-    /** Whether readings teach anything of moves besides their own district's courses. */
+    /** Whether readings teach anything of moves besides their own district's hypotheses. */
     boolean guardsMoves() {
         return this == CURRENT;
     }

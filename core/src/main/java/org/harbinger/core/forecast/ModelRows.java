@@ -9,7 +9,7 @@ import org.harbinger.core.search.ForecastTime;
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */
 final class ModelRows {
     private static final int PAGE_SLOTS = 256;
-    private static final int DESKS = 8;
+    private static final int SCRATCHES = 8;
     private static final int NO_CURVE = -1;
 
     private static final class Page {
@@ -25,14 +25,14 @@ final class ModelRows {
     private final Kind kind;
     private final int modelBytes;
     private final int rowBytes;
-    private final Desk[] desks = new Desk[DESKS];
+    private final ModelScratch[] scratches = new ModelScratch[SCRATCHES];
     private volatile Page[] pages = {};
 
     ModelRows(Kind kind, Scale scale) {
         this.kind = kind;
         modelBytes = SensorModel.bytes(kind);
         rowBytes = modelBytes + new Curve(kind).bytes();
-        Arrays.setAll(desks, _ -> new Desk(scale));
+        Arrays.setAll(scratches, _ -> new ModelScratch(scale));
     }
 
     /** Writer thread only. */
@@ -54,7 +54,7 @@ final class ModelRows {
         return SensorModel.wrap(kind, pages[slot / PAGE_SLOTS].bytes, startOf(slot));
     }
 
-    /** Loads a slot's last reading with no desk, and returns whether there is one. As for {@link #export}, writer thread only. */
+    /** Loads a slot's last reading with no scratch, and returns whether there is one. As for {@link #export}, writer thread only. */
     boolean peekLast(int slot, Track into) {
         ByteBuffer row = ByteBuffer.wrap(pages[slot / PAGE_SLOTS].bytes).position(startOf(slot));
         Packing.of(kind.family()).readLast(row, into);
@@ -72,29 +72,29 @@ final class ModelRows {
     }
 
     /** Where a slot's row is unpacked. Hold its monitor while using it: that is the lock of the slot's page. */
-    Desk deskOf(int slot) {
-        return desks[slot / PAGE_SLOTS % DESKS];
+    ModelScratch scratchOf(int slot) {
+        return scratches[slot / PAGE_SLOTS % SCRATCHES];
     }
 
     /** Working copies of one model and one curve. */
-    final class Desk {
+    final class ModelScratch {
         final SensorModel model;
         final Track track;
         final Predictor predictor;
         final Curve curve;
-        final Follower follower;
+        final ShiftResponse response;
         final Sketch sketch = new Sketch(kind);
         /** A curve for a later time. It must not take the place of the row's, which the next query about now needs. */
         private final ByteBuffer laterCurve = ByteBuffer.allocate(rowBytes - modelBytes);
 
         private int laterSlot = -1;
 
-        private Desk(Scale scale) {
+        private ModelScratch(Scale scale) {
             model = new SensorModel(kind);
             track = model.track;
             predictor = new Predictor(model);
             curve = predictor.curve;
-            follower = Follower.of(model, curve, scale);
+            response = ShiftResponse.of(model, curve, scale);
         }
 
         private ByteBuffer row(int slot, int offset) {

@@ -10,8 +10,8 @@ import org.harbinger.api.Kind;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * What a shard's sensors share, at two speeds. The shard and each {@link District} have {@link Weather}, which tilts and
- * widens every curve a little. Each district also has {@link Courses} for its sudden moves, which it passes on to the
+ * What a shard's sensors share, at two speeds. The shard and each {@link District} have {@link ResidualFilter}, which tilts and
+ * widens every curve a little. Each district also has {@link ChangepointHypotheses} for its sudden moves, which it passes on to the
  * others. Every reading teaches both. Any thread may forecast; the rest is the writer's.
  */
 final class Neighbours {
@@ -45,8 +45,8 @@ final class Neighbours {
     private final Kind kind;
     private final IntConsumer forget;
     private final List<District> changed = new ArrayList<>();
-    private final Weather drift = new Weather();
-    private final Weather spread = new Weather();
+    private final ResidualFilter drift = new ResidualFilter();
+    private final ResidualFilter spread = new ResidualFilter();
     /** Of the districts' drifts and spreads. Where sensors share nothing these dwindle, and so does the weather. */
     private float driftVariance = 0.05f;
 
@@ -73,7 +73,7 @@ final class Neighbours {
     /** The mean spread that the weather gave the shard's sensors at its last reading. */
     float meanSpread() {
         long nowMillis = districts.all().stream()
-                .mapToLong(district -> district.courses.readMillis())
+                .mapToLong(district -> district.hypotheses.readMillis())
                 .max()
                 .orElseThrow();
         float sum = 0;
@@ -85,18 +85,18 @@ final class Neighbours {
         return spread.at(nowMillis, SPREAD_FADE_MILLIS) + sum / Math.max(1, sensors);
     }
 
-    /** Learns sudden moves from a reading, and returns the likeliest course of the sensor's district. */
-    Course learnMoves(int slot, Follower sensor, double value, LearningRules rules) {
+    /** Learns sudden moves from a reading, and returns the likeliest hypothesis of the sensor's district. */
+    ChangepointHypothesis learnMoves(int slot, ShiftResponse sensor, double value, LearningRules rules) {
         District district = districts.of(slot);
         if (rules.guardsMoves() && kind.family() != Family.TWO_STATE) {
-            sensor.teachSize(district.courses.best(), value);
+            sensor.teachSize(district.hypotheses.best(), value);
             if (district.observed.learn(sensor.track, value, sensor.atMillis, scale)) {
                 changed.add(district);
             }
         }
-        district.courses.learn(sensor, value, rules);
-        float share = sensor.shareMoved(district.courses.best());
-        Move news = share > 0.5f ? district.courses.takeNews(sensor.atMillis, rules) : null;
+        district.hypotheses.learn(sensor, value, rules);
+        float share = sensor.shareMoved(district.hypotheses.best());
+        Move news = share > 0.5f ? district.hypotheses.takeNews(sensor.atMillis, rules) : null;
         publish(district, sensor);
         if (news != null && news.size() != 0) {
             alerts.noteConfirmed(district);
@@ -107,7 +107,7 @@ final class Neighbours {
                 float reaches = chance * closeness(district, other);
                 if (other != district
                         && reaches > LEAST_NEWS_CHANCE
-                        && other.courses.hear(news, reaches, sensor.atMillis)) {
+                        && other.hypotheses.hear(news, reaches, sensor.atMillis)) {
                     publish(other, sensor);
                 }
             }
@@ -115,7 +115,7 @@ final class Neighbours {
         if (Math.abs(sensor.atMillis - hedgedMillis) >= HEDGE_MILLIS) {
             hedge(sensor.atMillis);
         }
-        return district.courses.best();
+        return district.hypotheses.best();
     }
 
     /** Gives each district the hedge of the move that bears on it most. */
@@ -146,10 +146,10 @@ final class Neighbours {
         return one == other ? 1 : 1 / (1 + apart * apart);
     }
 
-    private void publish(District district, Follower sensor) {
+    private void publish(District district, ShiftResponse sensor) {
         long nowMillis = sensor.atMillis;
         boolean wasChanging = district.outlook.isChanging(nowMillis);
-        district.outlook = Outlook.of(district.courses, nowMillis, sensor.noise(), sensor.clarity());
+        district.outlook = Outlook.of(district.hypotheses, nowMillis, sensor.noise(), sensor.clarity());
         if (!wasChanging && district.outlook.isChanging(nowMillis)) {
             changed.add(district);
         }
@@ -162,7 +162,7 @@ final class Neighbours {
     }
 
     /** Learns from a reading that no sudden move explains, given the slopes of its log loss in the tilted curve. */
-    void learnWeather(int slot, Curve curve, double last, float[] slopes, long nowMillis) {
+    void learnResiduals(int slot, Curve curve, double last, float[] slopes, long nowMillis) {
         District district = districts.of(slot);
         float driftSlope = curve.driftSlope(last, slopes);
         float spreadSlope = curve.spreadSlope(slopes);
@@ -190,12 +190,13 @@ final class Neighbours {
 
     /** What a district's middle sensor would read but for its moves, which are on that scale. */
     private double calmValue(District district, Scale on, ModelRows rows) {
-        Course course = district.courses.best();
+        ChangepointHypothesis hypothesis = district.hypotheses.best();
         Track track = new Track(kind.family());
         DoubleArrayList values = new DoubleArrayList();
         district.slots.forEach(slot -> {
             if (rows.peekLast(slot, track)) {
-                values.add(track.value + on.changeOf(track.value, -course.distance(Long.MIN_VALUE, track.lastMillis)));
+                values.add(
+                        track.value + on.changeOf(track.value, -hypothesis.distance(Long.MIN_VALUE, track.lastMillis)));
             }
         });
         values.sort(null);
@@ -206,7 +207,7 @@ final class Neighbours {
     void learnScaleAndForget(double value, float unit) {
         if (scale.learn(value, unit, kind.family() == Family.CONTINUOUS)) {
             for (District each : districts.all()) {
-                each.courses.clear();
+                each.hypotheses.clear();
                 each.outlook = Outlook.CALM;
             }
         }
@@ -218,7 +219,7 @@ final class Neighbours {
     }
 
     int bytes() {
-        return Scale.BYTES + SizeEffect.BYTES + 2 * Weather.BYTES + 2 * Float.BYTES + districts.bytes();
+        return Scale.BYTES + SizeEffect.BYTES + 2 * ResidualFilter.BYTES + 2 * Float.BYTES + districts.bytes();
     }
 
     void write(ByteBuffer out) {
@@ -237,7 +238,7 @@ final class Neighbours {
         districts.read(in);
     }
 
-    /** What is known of moves besides the districts' courses. It comes last in the stored state, as an older one lacks it. */
+    /** What is known of moves besides the districts' hypotheses. It comes last in the stored state, as an older one lacks it. */
     void writeEvidence(ByteBuffer out) {
         scale.sizeEffect.write(out);
         districts.all().forEach(district -> district.writeEvidence(out));

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /**
  * The shifts that a district's readings have plainly shown: several sensors in a row that went far the same way, as in a
- * control chart's run rule. They are kept apart from the district's {@link Courses}, because every reading revises those, and
+ * control chart's run rule. They are kept apart from the district's {@link ChangepointHypotheses}, because every reading revises those, and
  * enough jitter can revise a true move away. Only a sensor that was last read before a shift can speak against it here.
  *
  * <p>Any thread may call {@link #since}; the rest is the writer's. Not for two states.
@@ -55,7 +55,7 @@ final class ObservedShifts {
 
     /** Shifts are forgotten together, since one that undoes another would be wrong alone. */
     private static boolean isRemembered(Change shift, long nowMillis) {
-        return Math.abs(nowMillis - shift.millis) < Course.MEMORY_MILLIS;
+        return Math.abs(nowMillis - shift.millis) < ChangepointHypothesis.MEMORY_MILLIS;
     }
 
     private void extendRun(Change change, long lastMillis, Scale scale) {

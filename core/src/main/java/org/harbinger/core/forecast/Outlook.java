@@ -7,14 +7,14 @@ import java.util.List;
 /**
  * What a district believed after its last reading, for any thread.
  *
- * @param courses copies of the few that matter, with weights that add up to one
+ * @param hypotheses copies of the few that matter, with weights that add up to one
  * @param doubt from 0 to 1, how much of what the district is doing now another reading would settle
  * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
  * @param patrolSeconds how long after {@code readMillis} it is due a patrol
  * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
  */
 record Outlook(
-        List<Course> courses,
+        List<ChangepointHypothesis> hypotheses,
         float doubt,
         float turnsPerSecond,
         float patrolSeconds,
@@ -22,7 +22,7 @@ record Outlook(
         float disturbance) {
     static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0);
 
-    private static final int MOST_COURSES = 4;
+    private static final int MOST_HYPOTHESES = 4;
     /** A district that nobody has read for this long is worth a few reads, or the first query after a storm would be misled. */
     private static final float PATROL_SECONDS = 180;
 
@@ -41,8 +41,8 @@ record Outlook(
      * @param noise the variance of what one reading says of a distance
      * @param clarity how far one reading goes toward telling a move from none
      */
-    static Outlook of(Courses belief, long nowMillis, float noise, float clarity) {
-        List<Course> all = belief.all();
+    static Outlook of(ChangepointHypotheses belief, long nowMillis, float noise, float clarity) {
+        List<ChangepointHypothesis> all = belief.all();
         long fromMillis = nowMillis - RECENT_MILLIS;
         float likeliest = lately(belief.best(), nowMillis);
         int count = 0;
@@ -50,39 +50,40 @@ record Outlook(
         float doubt = 0;
         float disturbance = 0;
         boolean calm = true;
-        for (; count < Math.min(MOST_COURSES, all.size()) && all.get(count).weight > LEAST_WEIGHT; count++) {
-            Course course = all.get(count);
-            float distance = course.distance(fromMillis, nowMillis);
-            float variance = course.variance(fromMillis, nowMillis);
-            float scatter = noise + course.uptake.variety() * distance * distance + Float.MIN_NORMAL;
-            float apart = Maths.square(lately(course, nowMillis) - likeliest);
+        for (; count < Math.min(MOST_HYPOTHESES, all.size()) && all.get(count).weight > LEAST_WEIGHT; count++) {
+            ChangepointHypothesis hypothesis = all.get(count);
+            float distance = hypothesis.distance(fromMillis, nowMillis);
+            float variance = hypothesis.variance(fromMillis, nowMillis);
+            float scatter = noise + hypothesis.uptake.variety() * distance * distance + Float.MIN_NORMAL;
+            float apart = Maths.square(lately(hypothesis, nowMillis) - likeliest);
             float unsettled = Maths.square(variance / (variance + scatter))
                     + Maths.square(apart / (apart + clarity * scatter)) * clarity;
-            doubt += course.weight * course.share() * unsettled;
-            if (!course.isCalm()) {
-                float minutes =
-                        Math.abs(nowMillis - Math.min(nowMillis, course.last().lastMillis())) / 60_000f;
-                disturbance += course.weight
-                        * Math.min(1, 2 * Maths.square(course.share()))
-                        / (1 + Maths.square(minutes / (course.level(nowMillis) == 0 ? 5 : 20)));
+            doubt += hypothesis.weight * hypothesis.share() * unsettled;
+            if (!hypothesis.isCalm()) {
+                float minutes = Math.abs(nowMillis
+                                - Math.min(nowMillis, hypothesis.last().lastMillis()))
+                        / 60_000f;
+                disturbance += hypothesis.weight
+                        * Math.min(1, 2 * Maths.square(hypothesis.share()))
+                        / (1 + Maths.square(minutes / (hypothesis.level(nowMillis) == 0 ? 5 : 20)));
             }
-            sum += course.weight;
-            calm &= course.isCalm();
+            sum += hypothesis.weight;
+            calm &= hypothesis.isCalm();
         }
-        List<Course> courses = new ArrayList<>();
-        for (Course course : calm ? List.<Course>of() : all.subList(0, count)) {
-            Course twin = courses.stream()
-                    .filter(other -> areAlike(course, other, nowMillis, noise * clarity))
+        List<ChangepointHypothesis> hypotheses = new ArrayList<>();
+        for (ChangepointHypothesis hypothesis : calm ? List.<ChangepointHypothesis>of() : all.subList(0, count)) {
+            ChangepointHypothesis twin = hypotheses.stream()
+                    .filter(other -> areAlike(hypothesis, other, nowMillis, noise * clarity))
                     .findFirst()
                     .orElse(null);
             if (twin == null) {
-                courses.add(course.copy(course.weight / sum));
+                hypotheses.add(hypothesis.copy(hypothesis.weight / sum));
             } else {
-                twin.weight += course.weight / sum;
+                twin.weight += hypothesis.weight / sum;
             }
         }
         return new Outlook(
-                courses,
+                hypotheses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
                 clarity * belief.turnsPerSecond(nowMillis, clarity),
                 PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
@@ -91,16 +92,17 @@ record Outlook(
     }
 
     /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */
-    private static float lately(Course course, long nowMillis) {
+    private static float lately(ChangepointHypothesis hypothesis, long nowMillis) {
         float sum = 0;
         for (int age = 1; age <= AGES; age++) {
-            sum += course.distance(nowMillis - age * RECENT_MILLIS / 2, nowMillis);
+            sum += hypothesis.distance(nowMillis - age * RECENT_MILLIS / 2, nowMillis);
         }
         return sum / AGES;
     }
 
-    /** Whether two courses would forecast much the same for sensors that were read a little, a while and long ago. */
-    private static boolean areAlike(Course one, Course other, long nowMillis, float noise) {
+    /** Whether two hypotheses would forecast much the same for sensors that were read a little, a while and long ago. */
+    private static boolean areAlike(
+            ChangepointHypothesis one, ChangepointHypothesis other, long nowMillis, float noise) {
         for (long ageMillis = RECENT_MILLIS / 10; ageMillis < 10 * RECENT_MILLIS; ageMillis *= 4) {
             float distance = one.distance(nowMillis - ageMillis, nowMillis);
             float apart = distance - other.distance(nowMillis - ageMillis, nowMillis);
@@ -114,30 +116,30 @@ record Outlook(
     /** The chance that the district has moved at all. */
     float moved() {
         float sum = 0;
-        for (Course course : courses) {
-            sum += course.isCalm() ? 0 : course.weight;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            sum += hypothesis.isCalm() ? 0 : hypothesis.weight;
         }
         return sum;
     }
 
     /** The chance that the district has turned since a time. */
     float turnedSince(long millis) {
-        return Courses.turnedSince(courses, millis);
+        return ChangepointHypotheses.turnedSince(hypotheses, millis);
     }
 
-    /** How far its courses have gone, or soon will. */
+    /** How far its hypotheses have gone, or soon will. */
     float reach(long nowMillis) {
         float sum = 0;
-        for (Course course : courses) {
-            sum += course.weight * course.largestReach(nowMillis + Courses.YOUNG_MILLIS);
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            sum += hypothesis.weight * hypothesis.largestReach(nowMillis + ChangepointHypotheses.YOUNG_MILLIS);
         }
         return sum;
     }
 
-    /** Whether any course could change the forecast of a sensor last read at that time. */
+    /** Whether any hypothesis could change the forecast of a sensor last read at that time. */
     boolean concerns(long lastMillis) {
-        for (Course course : courses) {
-            if (Follower.concerns(course, lastMillis)) {
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            if (ShiftResponse.concerns(hypothesis, lastMillis)) {
                 return true;
             }
         }
@@ -147,9 +149,11 @@ record Outlook(
     /** Whether the next reading may well change forecasts, or time alone bends them. */
     boolean isChanging(long nowMillis) {
         float changing = 0;
-        for (Course course : courses) {
+        for (ChangepointHypothesis hypothesis : hypotheses) {
             changing +=
-                    course.isSloping() || course.turnMillis() > nowMillis - Courses.YOUNG_MILLIS ? course.weight : 0;
+                    hypothesis.isSloping() || hypothesis.turnMillis() > nowMillis - ChangepointHypotheses.YOUNG_MILLIS
+                            ? hypothesis.weight
+                            : 0;
         }
         return changing > 0.05f;
     }

@@ -51,19 +51,20 @@ final class ReleasedStorms {
     /** {@code departureMillis} is {@link Track#NEVER} while it lasts. */
     record Storm(Shift shift, long arrivalMillis, long departureMillis) {
         /** The same storm as moves of that distance. */
-        Course course(float distance) {
-            Course course = turn(new Course(1), arrivalMillis, distance);
+        ChangepointHypothesis hypothesis(float distance) {
+            ChangepointHypothesis hypothesis = turn(new ChangepointHypothesis(1), arrivalMillis, distance);
             return departureMillis > arrivalMillis + shift.riseMillis
-                    ? turn(course, departureMillis, -distance)
-                    : course;
+                    ? turn(hypothesis, departureMillis, -distance)
+                    : hypothesis;
         }
 
-        private Course turn(Course course, long millis, float distance) {
+        private ChangepointHypothesis turn(ChangepointHypothesis hypothesis, long millis, float distance) {
             if (shift.riseMillis == 0) {
-                return course.then(Move.step(millis, distance, distance / 10), 1);
+                return hypothesis.then(Move.step(millis, distance, distance / 10), 1);
             }
             float pace = 1000 * distance / shift.riseMillis;
-            return course.then(Move.slope(millis, pace, pace / 10), 1)
+            return hypothesis
+                    .then(Move.slope(millis, pace, pace / 10), 1)
                     .then(Move.step(millis + shift.riseMillis, 0, 0), 1);
         }
     }
@@ -119,7 +120,7 @@ final class ReleasedStorms {
         return in.get() == 0 ? Track.NEVER : middleMillis;
     }
 
-    /** Gives each district the storm over its sensors as its course, and dates their anchors before it. */
+    /** Gives each district the storm over its sensors as its hypothesis, and dates their anchors before it. */
     void carryInto(Neighbours neighbours, ModelRows rows, SensorTable table) {
         if (bySquare.isEmpty()) {
             return;
@@ -164,18 +165,18 @@ final class ReleasedStorms {
         }
         float distance = (float) distances.getAverage();
         if (Float.isFinite(distance) && distance != 0) {
-            Course course = storm.course(distance);
+            ChangepointHypothesis hypothesis = storm.hypothesis(distance);
             for (int slot : slots) {
                 float followed = over(table, slot) == null ? 0 : 1;
-                course.uptake.witness(
+                hypothesis.uptake.witness(
                         district.eastOf(table.lon(slot)),
                         district.northOf(table.lat(slot)),
                         followed,
-                        course.uptake.variety(),
+                        hypothesis.uptake.variety(),
                         LearningRules.RELEASED);
-                course.confirm(followed);
+                hypothesis.confirm(followed);
             }
-            district.adopt(course);
+            district.adopt(hypothesis);
         }
     }
 
@@ -186,12 +187,12 @@ final class ReleasedStorms {
 
     /** Hands over the model of a sensor that has been read, and keeps any change to it. */
     private static void withModel(ModelRows rows, int slot, Consumer<SensorModel> action) {
-        ModelRows.Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            desk.load(slot);
-            if (!desk.track.isEmpty()) {
-                action.accept(desk.model);
-                desk.store(slot, desk.model);
+        ModelRows.ModelScratch scratch = rows.scratchOf(slot);
+        synchronized (scratch) {
+            scratch.load(slot);
+            if (!scratch.track.isEmpty()) {
+                action.accept(scratch.model);
+                scratch.store(slot, scratch.model);
             }
         }
     }

@@ -1,7 +1,7 @@
 package org.harbinger.core.forecast;
 
 import org.harbinger.api.ValueEstimate;
-import org.harbinger.core.forecast.ModelRows.Desk;
+import org.harbinger.core.forecast.ModelRows.ModelScratch;
 import org.harbinger.core.search.ForecastTime;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +21,9 @@ final class SketchCache {
     private final Latest latest;
     private final Chances chances;
     private final Horizon horizon;
-    private final RecentEdges askedSinceTidying = new RecentEdges();
+    private final RecentEdges askedSinceCompaction = new RecentEdges();
     private volatile SketchTable table;
-    private volatile boolean tracedSinceTidying;
+    private volatile boolean tracedSinceCompaction;
     private long tidiedMillis;
 
     SketchCache(ModelRows rows, Latest latest, Chances chances, Horizon horizon) {
@@ -40,7 +40,7 @@ final class SketchCache {
 
     /** As {@link Forecaster#probabilities}, for a range with an edge inside the kind's. */
     void probabilities(int[] slots, int from, int to, Edges edges, ForecastTime time, float[] out) {
-        askedSinceTidying.note(edges);
+        askedSinceCompaction.note(edges);
         long nowMillis = time.nowMillis();
         int leadSeconds = time.leadSeconds();
         for (int i = table.lookUp(slots, from, to, edges, nowMillis, leadSeconds, out);
@@ -48,10 +48,10 @@ final class SketchCache {
                 i = table.lookUp(slots, i + 1, to, edges, nowMillis, leadSeconds, out)) {
             out[i] = Float.NaN;
             if (latest.millis(slots[i]) != Track.NEVER) {
-                Desk desk = rows.deskOf(slots[i]);
-                synchronized (desk) {
-                    if (desk.loadLast(slots[i])) {
-                        update(desk, slots[i], edges, nowMillis)
+                ModelScratch scratch = rows.scratchOf(slots[i]);
+                synchronized (scratch) {
+                    if (scratch.loadLast(slots[i])) {
+                        update(scratch, slots[i], edges, nowMillis)
                                 .lookUp(slots, i, i + 1, edges, nowMillis, leadSeconds, out);
                     }
                 }
@@ -63,55 +63,55 @@ final class SketchCache {
     @Nullable
     ValueEstimate values(int slot, ForecastTime time) {
         long nowMillis = time.nowMillis();
-        Desk desk = rows.deskOf(slot);
-        synchronized (desk) {
-            if (!desk.loadLast(slot)) {
+        ModelScratch scratch = rows.scratchOf(slot);
+        synchronized (scratch) {
+            if (!scratch.loadLast(slot)) {
                 return null;
             }
             SketchTable current = withRoomFor(slot, null);
-            desk.sketch.clear(desk.track.value, 1);
+            scratch.sketch.clear(scratch.track.value, 1);
             Timing timing = new Timing(nowMillis, 0, 0);
             if (current.has(slot)) {
-                current.read(slot, desk.sketch);
+                current.read(slot, scratch.sketch);
                 timing = current.timing(slot, nowMillis);
             }
-            if (!desk.sketch.traced || !timing.covers(nowMillis)) {
-                Outlook outlook = chances.load(desk, slot, nowMillis);
-                timing = horizon.timing(desk, slot, outlook, nowMillis);
-                desk.sketch.clear(desk.track.value, desk.curve.unit);
-                trace(desk, slot, outlook, timing);
-                current.write(slot, desk.sketch, horizon.shortened(timing, desk.sketch, nowMillis));
-                tracedSinceTidying = true;
+            if (!scratch.sketch.traced || !timing.covers(nowMillis)) {
+                Outlook outlook = chances.load(scratch, slot, nowMillis);
+                timing = horizon.timing(scratch, slot, outlook, nowMillis);
+                scratch.sketch.clear(scratch.track.value, scratch.curve.unit);
+                trace(scratch, slot, outlook, timing);
+                current.write(slot, scratch.sketch, horizon.shortened(timing, scratch.sketch, nowMillis));
+                tracedSinceCompaction = true;
             }
             float steps = (time.atMillis() - timing.startMillis()) / (1000f * timing.stepSeconds());
             int before = SketchTable.timeBefore(steps, horizon.times() > 2);
-            int[][] levels = desk.sketch.levels;
-            for (int point = 0; point < desk.sketch.size; point++) {
+            int[][] levels = scratch.sketch.levels;
+            for (int point = 0; point < scratch.sketch.size; point++) {
                 int pair = levels[before][point] | levels[before + 1][point] << LogOdds.BITS;
                 levels[0][point] = LogOdds.level(SketchTable.chance(pair, before, steps));
             }
-            return Quantiles.of(desk.sketch);
+            return Quantiles.of(scratch.sketch);
         }
     }
 
     /** Makes a slot's sketch cover some edges and the present, and returns the table that holds it. */
-    private SketchTable update(Desk desk, int slot, Edges edges, long nowMillis) {
+    private SketchTable update(ModelScratch scratch, int slot, Edges edges, long nowMillis) {
         SketchTable current = withRoomFor(slot, edges);
-        Sketch sketch = desk.sketch;
-        Outlook outlook = chances.load(desk, slot, nowMillis);
-        sketch.clear(desk.track.value, desk.curve.unit);
+        Sketch sketch = scratch.sketch;
+        Outlook outlook = chances.load(scratch, slot, nowMillis);
+        sketch.clear(scratch.track.value, scratch.curve.unit);
         Timing timing = new Timing(nowMillis, 0, 0);
         if (current.has(slot)) {
             current.read(slot, sketch);
-            timing = horizon.prolonged(desk, slot, outlook, current.timing(slot, nowMillis), nowMillis);
+            timing = horizon.prolonged(scratch, slot, outlook, current.timing(slot, nowMillis), nowMillis);
         }
         double[] asked = {edges.first(), edges.last()};
         if (!timing.covers(nowMillis)) {
-            timing = renew(desk, slot, outlook, timing, asked, nowMillis);
+            timing = renew(scratch, slot, outlook, timing, asked, nowMillis);
         } else if (sketch.traced || sketch.size + asked.length <= AnyEdgeTable.POINTS) {
-            extend(desk, slot, outlook, timing, asked);
+            extend(scratch, slot, outlook, timing, asked);
         } else {
-            trace(desk, slot, outlook, timing);
+            trace(scratch, slot, outlook, timing);
         }
         if (!sketch.traced && sketch.size > MOST_UNTRACED) {
             timing = timing.endingWithin(1, nowMillis);
@@ -121,29 +121,29 @@ final class SketchCache {
     }
 
     /** Adds edges to a sketch that still applies. */
-    private void extend(Desk desk, int slot, Outlook outlook, Timing timing, double[] edges) {
+    private void extend(ModelScratch scratch, int slot, Outlook outlook, Timing timing, double[] edges) {
         for (double edge : edges) {
-            if (!desk.sketch.covers(edge)) {
-                int point = desk.sketch.add(edge, horizon.times());
+            if (!scratch.sketch.covers(edge)) {
+                int point = scratch.sketch.add(edge, horizon.times());
                 for (int time = 0; time < horizon.times(); time++) {
-                    desk.sketch.measure(time, point, horizon.forecast(desk, slot, outlook, timing, time));
+                    scratch.sketch.measure(time, point, horizon.forecast(scratch, slot, outlook, timing, time));
                 }
             }
         }
     }
 
     /** Makes a sketch that has run out again, with some more edges unless it covers them, and returns its new timing. */
-    private Timing renew(Desk desk, int slot, Outlook outlook, Timing old, double[] edges, long nowMillis) {
-        Sketch sketch = desk.sketch;
-        Timing timing = horizon.timing(desk, slot, outlook, nowMillis);
+    private Timing renew(ModelScratch scratch, int slot, Outlook outlook, Timing old, double[] edges, long nowMillis) {
+        Sketch sketch = scratch.sketch;
+        Timing timing = horizon.timing(scratch, slot, outlook, nowMillis);
         // How long it lay unused shows how often it is asked. Many points pay only if about half as many queries will
         // use them.
         long idleSeconds = 1 + (nowMillis - old.startMillis()) / 1000 - old.lifeSeconds();
         if (sketch.size > FewEdgesTable.MOST_EDGES && idleSeconds * sketch.size > 2L * timing.lifeSeconds()) {
-            sketch.clear(desk.track.value, desk.curve.unit);
+            sketch.clear(scratch.track.value, scratch.curve.unit);
         }
-        if (sketch.traced ? hasChangedShape(desk, slot, old, nowMillis) : sketch.size > MOST_UNTRACED) {
-            trace(desk, slot, outlook, timing);
+        if (sketch.traced ? hasChangedShape(scratch, slot, old, nowMillis) : sketch.size > MOST_UNTRACED) {
+            trace(scratch, slot, outlook, timing);
             return timing;
         }
         for (double edge : edges) {
@@ -152,43 +152,44 @@ final class SketchCache {
             }
         }
         for (int time = 0; time < horizon.times(); time++) {
-            sketch.measure(time, horizon.forecast(desk, slot, outlook, timing, time));
+            sketch.measure(time, horizon.forecast(scratch, slot, outlook, timing, time));
         }
         return timing;
     }
 
-    private void trace(Desk desk, int slot, Outlook outlook, Timing timing) {
-        Sketch sketch = desk.sketch;
+    private void trace(ModelScratch scratch, int slot, Outlook outlook, Timing timing) {
+        Sketch sketch = scratch.sketch;
         int last = horizon.times() - 1;
-        sketch.outline(chances.highest(desk, slot));
+        sketch.outline(chances.highest(scratch, slot));
         if (last > 1) {
             // The distribution widens several times over in an hour, so its early shape needs points of its own.
-            sketch.refine(1, Sketch.TRACED_POINTS / 2, horizon.forecast(desk, slot, outlook, timing, 1));
+            sketch.refine(1, Sketch.TRACED_POINTS / 2, horizon.forecast(scratch, slot, outlook, timing, 1));
         }
-        sketch.refine(last, Sketch.TRACED_POINTS, horizon.forecast(desk, slot, outlook, timing, last));
+        sketch.refine(last, Sketch.TRACED_POINTS, horizon.forecast(scratch, slot, outlook, timing, last));
         for (int time = 0; time < last; time++) {
-            sketch.measure(time, horizon.forecast(desk, slot, outlook, timing, time));
+            sketch.measure(time, horizon.forecast(scratch, slot, outlook, timing, time));
         }
         sketch.thin(AnyEdgeTable.POINTS, horizon.times());
     }
 
     /** In calm a distribution only widens, and slowly, so its points serve until the reading's age has about doubled. */
-    private boolean hasChangedShape(Desk desk, int slot, Timing timing, long nowMillis) {
-        return !chances.isCalm(desk, slot)
-                || desk.sketch.positions[desk.sketch.size - 1] != desk.sketch.positionOf(chances.highest(desk, slot))
-                || Long.highestOneBit(desk.track.ageMillis(timing.startMillis()))
-                        != Long.highestOneBit(desk.track.ageMillis(nowMillis));
+    private boolean hasChangedShape(ModelScratch scratch, int slot, Timing timing, long nowMillis) {
+        return !chances.isCalm(scratch, slot)
+                || scratch.sketch.positions[scratch.sketch.size - 1]
+                        != scratch.sketch.positionOf(chances.highest(scratch, slot))
+                || Long.highestOneBit(scratch.track.ageMillis(timing.startMillis()))
+                        != Long.highestOneBit(scratch.track.ageMillis(nowMillis));
     }
 
     /** Whether a slot's sketch has come to cover an edge since it was forgotten. Hold the slot's lock. */
-    boolean wasAsked(Desk desk, int slot, double edge) {
+    boolean wasAsked(ModelScratch scratch, int slot, double edge) {
         SketchTable current = table;
         if (!current.has(slot)) {
             return false;
         }
-        desk.sketch.clear(desk.track.value, 1);
-        current.read(slot, desk.sketch);
-        return desk.sketch.covers(edge);
+        scratch.sketch.clear(scratch.track.value, 1);
+        current.read(slot, scratch.sketch);
+        return scratch.sketch.covers(edge);
     }
 
     /** The table, once it has room for a slot and some edges. Null stands for any edge. */
@@ -216,12 +217,12 @@ final class SketchCache {
     /** Gives up a table that is wider than the last hour's queries needed. Writer thread only. */
     void tidy(long nowMillis) {
         if (nowMillis - tidiedMillis >= TIDY_MILLIS) {
-            int needed = askedSinceTidying.all().length;
-            if (!tracedSinceTidying && needed <= FewEdgesTable.MOST_EDGES && needed < table.edgeCapacity()) {
+            int needed = askedSinceCompaction.all().length;
+            if (!tracedSinceCompaction && needed <= FewEdgesTable.MOST_EDGES && needed < table.edgeCapacity()) {
                 clear();
             }
-            askedSinceTidying.clear();
-            tracedSinceTidying = false;
+            askedSinceCompaction.clear();
+            tracedSinceCompaction = false;
             tidiedMillis = nowMillis;
         }
     }

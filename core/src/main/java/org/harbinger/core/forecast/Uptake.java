@@ -3,7 +3,7 @@ package org.harbinger.core.forecast;
 import java.nio.ByteBuffer;
 
 /**
- * How a district's sensors follow a {@link Course}: which of them, how soon, and how alike. Within one district the edge
+ * How a district's sensors follow a {@link ChangepointHypothesis}: which of them, how soon, and how alike. Within one district the edge
  * of a storm and its front are nearly straight, so both the log odds of following and the delay are planes.
  * Places are east and north of the district's centre, in its radii.
  */

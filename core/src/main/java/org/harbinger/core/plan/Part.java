@@ -10,6 +10,6 @@ enum Part {
     CROWDED,
     /** About sensors that a shared shift has moved. The {@link StormBudget} buys their reads, so they are shown but move no price. */
     DISTURBED,
-    /** To apps that are over their ration. They are meant to be worse, so they are shown but move no price. */
+    /** To apps that are over their quota. They are meant to be worse, so they are shown but move no price. */
     RATIONED
 }

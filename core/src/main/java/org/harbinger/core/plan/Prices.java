@@ -2,8 +2,8 @@ package org.harbinger.core.plan;
 
 import java.util.Arrays;
 import org.harbinger.api.Family;
-import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.PriceList;
+import org.harbinger.core.softstate.SoftState;
 
 /**
  * The controller: a {@link Multiplier} for each {@link Constraint}, and what they make a wrong answer cost. One thread
@@ -102,7 +102,7 @@ final class Prices {
         double forFalse = payment(Constraint.FALSE, Constraint.HOURLY_FALSE);
         // What a read prevents grows with the square of the age, so a changed setting acts at once.
         double slower = pollSeconds / Aim.LEGAL_POLL_SECONDS;
-        Advice.requireFinite(forMissed + forFalse + (float) (slower * slower / (forMissed + forFalse)));
+        SoftState.requireFinite(forMissed + forFalse + (float) (slower * slower / (forMissed + forFalse)));
         price = (float) (2 * slower * slower / (forMissed + forFalse));
         tilt = (float) (forFalse / (forMissed + forFalse));
         uncheckedCost = (float) of(Constraint.UNCHECKED);

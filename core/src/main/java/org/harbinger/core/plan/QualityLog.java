@@ -1,9 +1,9 @@
 package org.harbinger.core.plan;
 
 import java.util.ArrayDeque;
-import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.QualityHistory;
 import org.harbinger.core.plan.wire.ShardQuality;
+import org.harbinger.core.softstate.SoftState;
 
 /**
  * One shard's estimated errors over its last day at work and its last few minutes, for the operator. Every replica keeps
@@ -70,7 +70,7 @@ final class QualityLog {
         hours.clear();
         history.getHoursList().forEach(sums -> hours.add(Tally.of(sums)));
         hour = Tally.of(history.getHour());
-        Advice.requireFinite(history.getHourS());
+        SoftState.requireFinite(history.getHourS());
         hourSeconds = history.getHourS();
         recent = Tally.of(history.getRecent());
     }

@@ -2,8 +2,8 @@ package org.harbinger.core.plan;
 
 import java.util.Arrays;
 import java.util.List;
-import org.harbinger.core.advice.Advice;
 import org.harbinger.core.plan.wire.Sums;
+import org.harbinger.core.softstate.SoftState;
 
 /** Sums over some answers, beside what a poller would have made of them. A whole answer weighs 1. Not thread-safe. */
 final class Tally {
@@ -109,7 +109,7 @@ final class Tally {
     Tally requireFinite() {
         for (double[] sums : List.of(figures, tests, surplus, ages)) {
             for (double sum : sums) {
-                Advice.requireFinite((float) sum);
+                SoftState.requireFinite((float) sum);
             }
         }
         return this;

@@ -6,7 +6,7 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * A shard's sensors in equal runs along the cell order, each of 2,000 to 4,000 neighbours; a smaller shard is one run.
- * They go by count, so that neither a city's density nor the size of its gateways changes what a ration means. They are
+ * They go by count, so that neither a city's density nor the size of its gateways changes what a quota means. They are
  * bounded by cells, so they mean the same on every replica and after a split. Immutable.
  */
 final class Wards {

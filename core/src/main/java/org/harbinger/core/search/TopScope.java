@@ -23,27 +23,27 @@ final class TopScope {
     }
 
     /** Fills a scope that has its time, and gives how often a sensor was visited on the way. */
-    int fill(Query query, int limit, @Nullable Vouch vouch, Scope scope) {
+    int fill(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
         scope.clear(table);
         if (query.area().hasDistances()) {
-            return nearest(query, limit, vouch, scope);
+            return nearest(query, limit, timestamp, scope);
         }
         table.find(Shape.of(query.area()), scope.begunAtChange, scope);
         int visits = scope.size;
         scope.keepWith(table, query.where(), 0);
         forecasts.make(query.range(), scope, 0, scope.size);
-        rankByChance(query, limit, vouch, scope);
+        rankByChance(query, limit, timestamp, scope);
         return visits;
     }
 
     /** If the likeliest are too few matches, any other may have a place: by a fresh reading, or for lack of evidence. */
-    private void rankByChance(Query query, int limit, @Nullable Vouch vouch, Scope scope) {
+    private void rankByChance(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
         float[] p = scope.probabilities;
         IntComparator likelier = (a, b) -> tieById(Float.compare(rank(p[b]), rank(p[a])), scope, a, b);
         int end = sortFirst(scope, 0, limit + SPARE_MATCHES, likelier);
         int matches = 0;
         for (int i = 0; i < end; i++) {
-            matches += surelyHoldsAPlace(query, scope.slots[i], p[i], vouch) ? 1 : 0;
+            matches += surelyHoldsAPlace(query, scope.slots[i], p[i], timestamp) ? 1 : 0;
         }
         scope.stopsEarly = matches >= limit && end < scope.size;
         scope.size = scope.stopsEarly ? end : sortFirst(scope, end, scope.size, likelier);
@@ -54,7 +54,7 @@ final class TopScope {
     }
 
     /** Walks outward in growing rings, and sorts and forecasts little further than it must. */
-    private int nearest(Query query, int limit, @Nullable Vouch vouch, Scope scope) {
+    private int nearest(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
         Area area = query.area();
         // Replies may come too late, and then the next matches must stand in.
         int wanted = (ShardSearch.takesOnlyReadings(query) ? 2 : 1) * limit + SPARE_MATCHES;
@@ -78,7 +78,7 @@ final class TopScope {
                 for (; at < end; at++) {
                     float p = scope.probabilities[at];
                     expected += p > 0 ? p : 0;
-                    likely += surelyHoldsAPlace(query, scope.slots[at], p, vouch) ? 1 : 0;
+                    likely += surelyHoldsAPlace(query, scope.slots[at], p, timestamp) ? 1 : 0;
                     if (expected >= wanted && likely >= limit) {
                         scope.stopsEarly = true;
                         scope.size = at + 1;
@@ -103,12 +103,12 @@ final class TopScope {
     }
 
     /** Whether {@code top} will take a sensor as a match. A fresh reading outside the range outweighs any forecast. */
-    private boolean surelyHoldsAPlace(Query query, int slot, float probability, @Nullable Vouch vouch) {
+    private boolean surelyHoldsAPlace(Query query, int slot, float probability, @Nullable LeaderTimestamp timestamp) {
         return probability > 0.5f
                 && ShardSearch.isLikely(query, probability)
-                && (vouch == null
+                && (timestamp == null
                         || query.later() != null
-                        || !vouch.covers(table.sentTickMillis(slot))
+                        || !timestamp.covers(table.sentTickMillis(slot))
                         || query.range().contains(table.value(slot)));
     }
 

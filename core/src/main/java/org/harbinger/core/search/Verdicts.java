@@ -28,7 +28,7 @@ final class Verdicts {
     private final Query query;
     private final Scope scope;
     private final TakenTiles tiles;
-    private final @Nullable Vouch vouch;
+    private final @Nullable LeaderTimestamp timestamp;
     private final boolean onlyReadings;
     private final long limitMillis;
     /** A reading that was asked for before this tick cannot verify. A query may allow less than the usual five seconds. */
@@ -37,18 +37,24 @@ final class Verdicts {
     private final float leastPredicted;
     private final float leastNotRejected;
 
-    Verdicts(Forecasts forecasts, long limitMillis, Query query, Scope scope, TakenTiles tiles, @Nullable Vouch vouch) {
+    Verdicts(
+            Forecasts forecasts,
+            long limitMillis,
+            Query query,
+            Scope scope,
+            TakenTiles tiles,
+            @Nullable LeaderTimestamp timestamp) {
         this.forecasts = forecasts;
         this.query = query;
         this.scope = scope;
         this.tiles = tiles;
-        this.vouch = vouch;
+        this.timestamp = timestamp;
         this.onlyReadings = ShardSearch.takesOnlyReadings(query);
         this.limitMillis = limitMillis;
         this.freshFromTick =
-                vouch != null && scope.time.isNow() ? vouch.earliestTickWithin(limitMillis) : Long.MAX_VALUE;
-        this.leastPredicted = vouch == null ? Float.POSITIVE_INFINITY : query.leastPredicted();
-        this.leastNotRejected = vouch == null ? Float.NEGATIVE_INFINITY : query.leastNotRejected();
+                timestamp != null && scope.time.isNow() ? timestamp.earliestTickWithin(limitMillis) : Long.MAX_VALUE;
+        this.leastPredicted = timestamp == null ? Float.POSITIVE_INFINITY : query.leastPredicted();
+        this.leastNotRejected = timestamp == null ? Float.NEGATIVE_INFINITY : query.leastNotRejected();
     }
 
     /** Sets the verdict and the age of each entry of the scope. */
@@ -82,12 +88,12 @@ final class Verdicts {
      * for each of them.
      */
     private int giveUsual(int from) {
-        if (vouch == null || onlyReadings || scope.timeInDoubt) {
+        if (timestamp == null || onlyReadings || scope.timeInDoubt) {
             return from;
         }
         long nowMillis = scope.time.nowMillis();
-        long skewedTick = vouch.tickMillis() - EvidenceAge.SKEW_MILLIS;
-        long coveredFromTick = vouch.earliestTickWithin(Long.MAX_VALUE);
+        long skewedTick = timestamp.tickMillis() - EvidenceAge.SKEW_MILLIS;
+        long coveredFromTick = timestamp.earliestTickWithin(Long.MAX_VALUE);
         int[] positions = scope.positions;
         float[] probabilities = scope.probabilities;
         int[] agesSeconds = scope.agesSeconds;
@@ -134,7 +140,7 @@ final class Verdicts {
         // From long ago every date is in the future, and so gives no age.
         long nowMillis = scope.timeInDoubt ? -EvidenceAge.UNKNOWN_MILLIS : scope.time.nowMillis();
         return EvidenceAge.ageMillis(
-                tile.readMillis(n), nowMillis, has(tile.newerThanReading, n) ? 0 : tile.sentTickMillis(n), vouch);
+                tile.readMillis(n), nowMillis, has(tile.newerThanReading, n) ? 0 : tile.sentTickMillis(n), timestamp);
     }
 
     /** Whether the leader's clock shows a reading of a moment ago, which the forecast missed because it went by the wall clock. */
@@ -173,7 +179,7 @@ final class Verdicts {
         return tile.sentTickMillis(n) >= freshFromTick;
     }
 
-    /** Whether the forecast of a sensor with no fresh reading may label it. Only the operator's word never ages. */
+    /** Whether the forecast of a sensor with no fresh reading may label it. Only the operator's setting never ages. */
     private boolean isTrusted(SensorTile tile, int n, long ageMillis) {
         if (has(tile.markedOut, n)) {
             return true;
@@ -192,14 +198,14 @@ final class Verdicts {
     }
 
     /** When a verified entry stops being so. */
-    long verifiedUntilNanos(int i, Vouch time) {
+    long verifiedUntilNanos(int i, LeaderTimestamp time) {
         long sentTick = tiles.at(scope.positions[i]).sentTickMillis(SensorTile.indexOf(scope.positions[i]));
         long shorterNanos = Math.max(0, Reading.VERIFIED_NANOS - limitMillis * 1_000_000);
         return time.untilNanos(sentTick) - shorterNanos;
     }
 
     /** Why an entry is unchecked, as far as any replica can tell. The coordinator overrides it where the leader refused a read. */
-    Reason reason(int i, Vouch time) {
+    Reason reason(int i, LeaderTimestamp time) {
         if (isDoubted(i)) {
             return Reason.NOT_WAITED;
         }

@@ -59,22 +59,22 @@ class SecondReadingsTest {
         model.observe(20, Town.START);
         Predictor predictor = new Predictor(model);
         predictor.predict(KindModel.untrained(Kind.AIR_MONITOR), 0);
-        Follower sensor = Follower.of(model, predictor.curve, new Scale());
+        ShiftResponse sensor = ShiftResponse.of(model, predictor.curve, new Scale());
         sensor.east = 1;
         sensor.lookAt(Town.START + 3000);
-        Course course = new Course(1);
-        course.uptake.time(1, 0, 1, 0);
-        assertThat(course.uptake.delayMillis(1, 0)).isGreaterThan(3000);
+        ChangepointHypothesis hypothesis = new ChangepointHypothesis(1);
+        hypothesis.uptake.time(1, 0, 1, 0);
+        assertThat(hypothesis.uptake.delayMillis(1, 0)).isGreaterThan(3000);
         List<Move> moves = new ArrayList<>();
 
-        sensor.suggest(course, 150, Town.START + 2000, LearningRules.CURRENT, new Follower.Suggestions() {
+        sensor.suggest(hypothesis, 150, Town.START + 2000, LearningRules.CURRENT, new ShiftResponse.Suggestions() {
             @Override
-            public void add(Course before, Move move, float likelihood) {
+            public void add(ChangepointHypothesis before, Move move, float likelihood) {
                 moves.add(move);
             }
 
             @Override
-            public void revise(Course without, Move move, float likelihood) {
+            public void revise(ChangepointHypothesis without, Move move, float likelihood) {
                 moves.add(move);
             }
         });

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 class StormTest {
     private static final int SIZE = 4000;
 
-    record Case(Kind kind, Town.Weather weather) {}
+    record Case(Kind kind, Town.ResidualFilter weather) {}
 
     static final List<Named<Case>> CASES = List.of(
             Named.of("half of the bays fill", new Case(Kind.PARKING_BAY, (slot, calm) -> slot % 2 == 0 ? 0 : calm)),
@@ -43,7 +43,7 @@ class StormTest {
         return town;
     }
 
-    private static void blow(Town town, Town.Weather weather) {
+    private static void blow(Town town, Town.ResidualFilter weather) {
         town.weather = (slot, calm) -> isHit(slot) ? weather.apply(slot, calm) : calm;
     }
 

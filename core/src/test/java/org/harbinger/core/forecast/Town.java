@@ -25,7 +25,7 @@ final class Town {
     private static final float SENTINEL_WORTH = 2;
 
     /** Changes what a sensor reads. */
-    interface Weather {
+    interface ResidualFilter {
         double apply(int slot, double calm);
     }
 
@@ -33,7 +33,7 @@ final class Town {
     final int size;
     final SensorTable table;
     Forecaster forecaster;
-    Weather weather = (_, calm) -> calm;
+    ResidualFilter weather = (_, calm) -> calm;
     /** How many times faster than usual the values move. */
     double liveliness = 1;
 

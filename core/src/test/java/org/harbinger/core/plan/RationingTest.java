@@ -41,7 +41,7 @@ class RationingTest {
 
         assertThat(onSavings.readsPerHour).isGreaterThan(20);
         assertThat(town.leader.rationedApps()).containsExactly("greedy");
-        // The ration is 12. The debt swings with the price, and the greedy app pays for some reads that both need.
+        // The quota is 12. The debt swings with the price, and the greedy app pays for some reads that both need.
         assertThat(rationed.readsPerHour - calmReads).isBetween(9.75, 13.5);
         assertThat((double) (town.contacts.size() - calm.contacts.size()) / BAYS)
                 .isBetween(12 * 12.0, 12 * 12.0 + 45);

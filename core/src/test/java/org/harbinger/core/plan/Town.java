@@ -189,7 +189,7 @@ final class Town implements Reads {
             }
             leader.mergeDemand(follower.drainDemand());
             leader.plan(nowMillis, this);
-            follower.takeAdvice(leader.advice(), nowMillis);
+            follower.takeSoftState(leader.softState(), nowMillis);
             answerReads();
         }
         return List.copyOf(contacts.subList(before, contacts.size()));

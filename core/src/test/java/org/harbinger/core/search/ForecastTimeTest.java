@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ForecastTimeTest implements ShardSearch.Odds {
     private static final long READ_MILLIS = 1_800_000_000_000L;
     private static final long NOW_MILLIS = READ_MILLIS + 2_000;
-    private static final Vouch VOUCH = new Vouch(2_100, 1, 0);
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(2_100, 1, 0);
 
     private final SensorTable table = new SensorTable(0);
     private final ShardSearch search = new ShardSearch(table, new ServiceOdds(table, this, _ -> 12));
@@ -47,8 +47,8 @@ class ForecastTimeTest implements ShardSearch.Odds {
         Query query =
                 Query.of("k", new Area.Circle(0, 0, 10), Range.atLeast(5), mode).withMaxAgeSeconds(60);
         Scope scope = new Scope();
-        search.scope(query, time, VOUCH, scope);
-        return search.label(query, scope, VOUCH);
+        search.scope(query, time, TIMESTAMP, scope);
+        return search.label(query, scope, TIMESTAMP);
     }
 
     @Override

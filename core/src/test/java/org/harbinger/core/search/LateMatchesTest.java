@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Six gauges in a line all match. An app asks for the nearest three, verified, and some replies have not come. */
 class LateMatchesTest {
-    private static final Vouch VOUCH = new Vouch(100_000, 50_000, 0);
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(100_000, 50_000, 0);
     private static final Query QUERY = Query.of("k", new Area.Circle(0, 0, 2_000), Range.atLeast(1), Mode.TOP)
             .withThresholds(1, 0.1)
             .withLimit(3);
@@ -69,8 +69,8 @@ class LateMatchesTest {
             }
         });
         Scope scope = new Scope();
-        search.scope(QUERY, 0, VOUCH, scope);
-        return search.label(QUERY, scope, VOUCH);
+        search.scope(QUERY, 0, TIMESTAMP, scope);
+        return search.label(QUERY, scope, TIMESTAMP);
     }
 
     private static List<String> ids(Rows rows) {

@@ -53,11 +53,11 @@ class ServiceOddsTest implements ShardSearch.Odds {
         table.setReading(slot, 12, 1, READ_MILLIS, 100);
         table.publish();
         Query query = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(20), Mode.RELIABLE);
-        Vouch vouch = new Vouch(100 + 1000L * ageSeconds, 1, 0);
+        LeaderTimestamp timestamp = new LeaderTimestamp(100 + 1000L * ageSeconds, 1, 0);
         Scope scope = new Scope();
-        search.scope(query, READ_MILLIS + errorMillis, vouch, scope);
+        search.scope(query, READ_MILLIS + errorMillis, timestamp, scope);
 
-        Rows rows = search.label(query, scope, vouch);
+        Rows rows = search.label(query, scope, timestamp);
 
         assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
         assertThat(rows.probability(0)).isEqualTo(most);

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSearchTest {
     private static final Query LISTING = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
-    private static final Vouch VOUCH = new Vouch(100_000, 50_000, 0);
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(100_000, 50_000, 0);
 
     private final SensorTable table = new SensorTable(0);
     private final List<Float> odds = new ArrayList<>();
@@ -67,39 +67,39 @@ class ShardSearchTest {
         Label usual = LISTING.labelFor(probability);
         Label unchecked = Label.UNCHECKED;
 
-        assertThat(labels(LISTING, VOUCH)).containsExactly(unchecked, unchecked, unchecked, unchecked, usual);
-        Rows rows = rows(LISTING, VOUCH);
+        assertThat(labels(LISTING, TIMESTAMP)).containsExactly(unchecked, unchecked, unchecked, unchecked, usual);
+        Rows rows = rows(LISTING, TIMESTAMP);
         assertThat(List.of(rows.reason(0), rows.reason(1))).containsExactly(Reason.NOT_WAITED, Reason.NO_REPLY);
         assertThat(rows.probability(0)).isEqualTo(probability);
         assertThat(List.of(rows.ageSeconds(0), rows.ageSeconds(3))).containsExactly(901, Rows.NO_AGE);
-        assertThat(labels(Query.of("k", new Area.Circle(0, 0, 10), LISTING.range(), Mode.TOP), VOUCH))
+        assertThat(labels(Query.of("k", new Area.Circle(0, 0, 10), LISTING.range(), Mode.TOP), TIMESTAMP))
                 .startsWith(unchecked, unchecked, unchecked, unchecked);
-        assertThat(labels(LISTING.withMaxAgeSeconds(60), VOUCH)).containsOnly(unchecked);
-        assertThat(labels(LISTING.withMaxAgeSeconds(1_000), VOUCH)).startsWith(usual, unchecked);
+        assertThat(labels(LISTING.withMaxAgeSeconds(60), TIMESTAMP)).containsOnly(unchecked);
+        assertThat(labels(LISTING.withMaxAgeSeconds(1_000), TIMESTAMP)).startsWith(usual, unchecked);
     }
 
     @Test
     void aWallClockThatWasSetBackDoesNotMakeAReadingYoung() {
         search.evidence().setMaxAgeSeconds(30);
         table.setReading(add(0, 0, 0.01f), 1, 1, 0, 60_000);
-        assertThat(labels(LISTING, VOUCH)).containsExactly(Label.UNCHECKED);
+        assertThat(labels(LISTING, TIMESTAMP)).containsExactly(Label.UNCHECKED);
     }
 
     @Test
     void withConfidenceOneOnlyAFreshReadingRejects() {
         add(0, 0, 0.001f);
         table.setReading(add(0, 0, 0.001f), 1, 1, 0, 99_000);
-        assertThat(labels(LISTING.withThresholds(1, 0.1), VOUCH)).containsExactly(Label.UNCHECKED, Label.REJECTED);
+        assertThat(labels(LISTING.withThresholds(1, 0.1), TIMESTAMP)).containsExactly(Label.UNCHECKED, Label.REJECTED);
     }
 
     @Test
     void labelsByProbability() {
         List.of(0.95f, 0.5f, 0.01f, Float.NaN).forEach(p -> add(0, 0, p));
-        assertThat(labels(LISTING, VOUCH))
+        assertThat(labels(LISTING, TIMESTAMP))
                 .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.REJECTED, Label.UNCHECKED);
-        assertThat(labels(LISTING.withThresholds(0.9, 0), VOUCH))
+        assertThat(labels(LISTING.withThresholds(0.9, 0), TIMESTAMP))
                 .containsExactly(Label.PREDICTED_MATCH, Label.UNCHECKED, Label.UNCHECKED, Label.UNCHECKED);
-        assertThat(labels(LISTING.withThresholds(1, 0.1), VOUCH)).doesNotContain(Label.PREDICTED_MATCH);
+        assertThat(labels(LISTING.withThresholds(1, 0.1), TIMESTAMP)).doesNotContain(Label.PREDICTED_MATCH);
     }
 
     @Test
@@ -110,12 +110,12 @@ class ShardSearchTest {
         table.setReading(add(0, 0, 0.95f), 5, 1, 0, 99_000);
         table.setFlag(3, SensorTable.FROZEN, true);
 
-        Rows rows = rows(LISTING, VOUCH);
+        Rows rows = rows(LISTING, TIMESTAMP);
 
         assertThat(rows.counts()).isEqualTo(new Counts(1, 2, 1, 0));
         assertThat(rows.verifiedUntilNanos(0)).isBetween(900_000_000L, 1_000_000_000L);
         assertThat(rows.hasReading(3)).isFalse();
-        assertThat(labels(LISTING, new Vouch(100_000, 97_000, 0))).doesNotContain(Label.VERIFIED_MATCH);
+        assertThat(labels(LISTING, new LeaderTimestamp(100_000, 97_000, 0))).doesNotContain(Label.VERIFIED_MATCH);
     }
 
     @Test
@@ -123,8 +123,8 @@ class ShardSearchTest {
         table.setReading(add(0, 0, 0.01f), 4, 1, 0, 95_200);
         Query onlyReadings = LISTING.withThresholds(1, 0.1).withWaitMillis(1000);
 
-        assertThat(labels(onlyReadings, VOUCH.heldUntil(100_000_000))).containsExactly(Label.REJECTED);
-        assertThat(labels(onlyReadings, VOUCH.heldUntil(250_000_000))).containsExactly(Label.UNCHECKED);
+        assertThat(labels(onlyReadings, TIMESTAMP.heldUntil(100_000_000))).containsExactly(Label.REJECTED);
+        assertThat(labels(onlyReadings, TIMESTAMP.heldUntil(250_000_000))).containsExactly(Label.UNCHECKED);
     }
 
     @Test
@@ -147,9 +147,9 @@ class ShardSearchTest {
         }
         Area area = random.nextBoolean() ? new Area.Circle(0.01, 0.01, random.nextDouble(1500)) : Area.EVERYWHERE;
         int limit = random.nextInt(1, 20);
-        Rows all = rows(LISTING.withArea(area), VOUCH);
+        Rows all = rows(LISTING.withArea(area), TIMESTAMP);
 
-        Rows top = rows(Query.of("k", area, LISTING.range(), Mode.TOP).withLimit(limit), VOUCH);
+        Rows top = rows(Query.of("k", area, LISTING.range(), Mode.TOP).withLimit(limit), TIMESTAMP);
 
         assertThat(IntStream.range(0, top.size()).mapToObj(top::id))
                 .isEqualTo(IntStream.range(0, all.size())
@@ -172,8 +172,8 @@ class ShardSearchTest {
         Query top = Query.of("k", new Area.Circle(0, 0, 100), LISTING.range(), Mode.TOP)
                 .withThresholds(1, 0.1);
 
-        Rows two = rows(top.withLimit(2), VOUCH);
-        Rows three = rows(top.withLimit(3), VOUCH);
+        Rows two = rows(top.withLimit(2), TIMESTAMP);
+        Rows three = rows(top.withLimit(3), TIMESTAMP);
 
         assertThat(List.of(two.id(0), two.id(1), three.id(2))).containsExactly("s1", "s2", "s0");
     }
@@ -185,14 +185,14 @@ class ShardSearchTest {
         return slot;
     }
 
-    private Rows rows(Query query, Vouch vouch) {
+    private Rows rows(Query query, LeaderTimestamp timestamp) {
         Scope scope = new Scope();
         search.scope(query, 0, scope);
-        return search.label(query, scope, vouch);
+        return search.label(query, scope, timestamp);
     }
 
-    private List<Label> labels(Query query, Vouch vouch) {
-        Rows rows = rows(query, vouch);
+    private List<Label> labels(Query query, LeaderTimestamp timestamp) {
+        Rows rows = rows(query, timestamp);
         return IntStream.range(0, rows.size()).mapToObj(rows::label).toList();
     }
 }

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TilesTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long TICK_MILLIS = 100_000_000;
-    private static final Vouch VOUCH = new Vouch(TICK_MILLIS, 1, 0);
+    private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(TICK_MILLIS, 1, 0);
     private static final Query ALL = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
     private static final int[] FLAGS = {
         SensorTable.FROZEN,
@@ -66,7 +66,7 @@ class TilesTest {
             long sentTick = random.nextBoolean() ? 0 : TICK_MILLIS - someAge(random);
             forecaster.learn(slot, 3, readMillis);
             table.setReading(slot, 3, 1, readMillis, sentTick);
-            long ageMillis = EvidenceAge.ageMillis(readMillis, NOW_MILLIS, sentTick, VOUCH);
+            long ageMillis = EvidenceAge.ageMillis(readMillis, NOW_MILLIS, sentTick, TIMESTAMP);
             expectedSeconds[slot] = ageMillis == EvidenceAge.UNKNOWN_MILLIS ? Rows.NO_AGE : ageMillis / 1000;
         }
 
@@ -205,8 +205,8 @@ class TilesTest {
 
     private static Rows list(ShardSearch search, Query query) {
         Scope scope = new Scope();
-        search.scope(query, NOW_MILLIS, VOUCH, scope);
-        return search.label(query, scope, VOUCH);
+        search.scope(query, NOW_MILLIS, TIMESTAMP, scope);
+        return search.label(query, scope, TIMESTAMP);
     }
 
     private static List<String> describe(Rows rows) {

@@ -81,10 +81,10 @@ class WritesDuringTopTest {
         Query query = Query.of("bike-dock", area, Range.atLeast(5), Mode.TOP)
                 .withLimit(6)
                 .withWaitMillis(0);
-        Vouch vouch = new Vouch(TICK_MILLIS, 1, 0);
-        search.scope(query, NOW_MILLIS, vouch, scope);
+        LeaderTimestamp timestamp = new LeaderTimestamp(TICK_MILLIS, 1, 0);
+        search.scope(query, NOW_MILLIS, timestamp, scope);
         meanwhile.run();
-        Rows rows = search.label(query, scope, vouch);
+        Rows rows = search.label(query, scope, timestamp);
         return IntStream.range(0, rows.size()).mapToObj(rows::id).toList();
     }
 }

@@ -11,16 +11,16 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 
 /**
  * The operator's controls. Threads, durability and failures are as for {@link Registry}. When a change completes, this
  * server's {@link Topology} shows it, and the others' follow within a second. A server joins just by starting.
  */
 public interface Admin {
-    /** The map with every change that was acknowledged before the call. */
+    /** The metadata with every change that was acknowledged before the call. */
     CompletableFuture<Topology> currentTopology();
 
     /** Adds a kind, or changes its unit. Its family and range are fixed, since models depend on them. */
@@ -86,18 +86,18 @@ public interface Admin {
      * budgets count as spent and sequence numbers jump ahead. Until it ends, writes to the stuck groups wait and
      * their answers are incomplete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
      *
-     * <p>With no lost servers, it is also the operator's word to a map that waits only because it may have gone on somewhere
+     * <p>With no lost servers, it is also the operator's confirmation to metadata that waits only because it may have gone on somewhere
      * else. That call forces nothing, and where nothing is wrong it does nothing.
      *
-     * @param newTokenHash replaces the operator's token if the map itself is forced. That is refused if it is empty.
-     * @param oldClusterStopped the operator's word that the lost servers will not serve again. Without it, forcing the map
+     * @param newTokenHash replaces the operator's token if the metadata itself is forced. That is refused if it is empty.
+     * @param oldClusterStopped the operator's confirmation that the lost servers will not serve again. Without it, forcing the metadata
      *     from a minority of its voters pauses the gateways. A later call with it resumes them.
      */
     CompletableFuture<List<String>> forceRecovery(
             List<String> lostServers, String newTokenHash, boolean oldClusterStopped);
 
     /**
-     * The same for a caller in this process, who has stopped the old cluster and needs no token. If the map is forced, nobody
+     * The same for a caller in this process, who has stopped the old cluster and needs no token. If the metadata is forced, nobody
      * has the new one.
      */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
@@ -142,7 +142,7 @@ public interface Admin {
      *
      * @param backupMark as {@link #beginBackup} gave it. Lost sensors that nothing names count as restored only if it
      *     shows that none was added after the backup began.
-     * @param epoch the map's when the restore began. A recovery since may have lost what was loaded, so the call is refused.
+     * @param epoch the metadata's when the restore began. A recovery since may have lost what was loaded, so the call is refused.
      */
     CompletableFuture<List<String>> endRestore(String backup, long backupMark, long epoch);
 
@@ -151,7 +151,7 @@ public interface Admin {
         return currentTopology().thenCompose(now -> endRestore("", backupMark, now.epoch()));
     }
 
-    /** Gives the {@link org.harbinger.index.map.BackupMark} of a backup that lists the sensors after this call. */
+    /** Gives the {@link org.harbinger.index.metadata.BackupMark} of a backup that lists the sensors after this call. */
     CompletableFuture<Long> beginBackup();
 
     /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */

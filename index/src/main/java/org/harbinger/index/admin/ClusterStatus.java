@@ -48,7 +48,7 @@ public record ClusterStatus(
     /**
      * One Raft group.
      *
-     * @param holds {@code map}, {@code directory}, or a shard's kind
+     * @param holds {@code metadata}, {@code directory}, or a shard's kind
      * @param leader empty if it has none
      * @param copies how many of its replicas are up to date and may vote
      */

@@ -16,29 +16,29 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.DirectoryMachine;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
-import org.harbinger.index.map.Absence;
-import org.harbinger.index.map.ClosedParts;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.OperatorTokens;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Surveys;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Change;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.Forced;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.Outset;
+import org.harbinger.index.metadata.Absence;
+import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
+import org.harbinger.index.metadata.OperatorTokens;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Surveys;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Change;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.Forced;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.Outset;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.placement.wire.Heartbeat;
@@ -48,14 +48,14 @@ import org.harbinger.runtime.Host;
  * One run of a forced recovery: going on after history may have been lost.
  *
  * <ol>
- *   <li>The map enters a new epoch, as {@code recovering}. No split begins then. In its {@link ClosedParts},
- *       writes wait and no answer is complete. If the map itself is forced, its {@link Succession} is settled next, and the operator's
+ *   <li>The metadata enters a new epoch, as {@code recovering}. No split begins then. In its {@link ClosedParts},
+ *       writes wait and no answer is complete. If the metadata itself is forced, its {@link Succession} is settled next, and the operator's
  *       token is {@linkplain OperatorTokens replaced}.
- *   <li>Each stuck group is entered in the map as forced, and goes on from a survivor, or is replaced.
- *   <li>{@link Refitting} makes the groups agree with each other and with the map, and ends that state.
+ *   <li>Each stuck group is entered in the metadata as forced, and goes on from a survivor, or is replaced.
+ *   <li>{@link RecoveryFinalizer} makes the groups agree with each other and with the metadata, and ends that state.
  * </ol>
  *
- * <p>What the last step must know is in the map before it happens, so an interrupted run is finished by another. Its
+ * <p>What the last step must know is in the metadata before it happens, so an interrupted run is finished by another. Its
  * later epoch shuts the first one out.
  */
 final class ForcedRecovery {
@@ -69,12 +69,12 @@ final class ForcedRecovery {
 
     private final Host host;
     private final Replicas replicas;
-    private final MapCache map;
-    private final MapWatch watch;
+    private final MetadataCache metadata;
+    private final MetadataWatch watch;
     private final Surveys surveys;
     private final Directory directory;
     private final Announcer announcer;
-    private final Refitting refitting;
+    private final RecoveryFinalizer refitting;
     private final Succession succession;
     private final List<String> lost;
     /** Empty if the caller gave none. */
@@ -84,7 +84,7 @@ final class ForcedRecovery {
     /** By group. */
     private final Map<Long, String> survivors = new ConcurrentHashMap<>();
 
-    /** 0 until the run has begun in the map. */
+    /** 0 until the run has begun in the metadata. */
     private volatile long epoch;
 
     /** Two looks at the cluster. Recovery can destroy data, so it acts only on what both show. */
@@ -104,8 +104,8 @@ final class ForcedRecovery {
     ForcedRecovery(
             Host host,
             Replicas replicas,
-            MapCache map,
-            MapWatch watch,
+            MetadataCache metadata,
+            MetadataWatch watch,
             Surveys surveys,
             ShardCalls shards,
             Directory directory,
@@ -114,37 +114,37 @@ final class ForcedRecovery {
             String newTokenHash) {
         this.host = host;
         this.replicas = replicas;
-        this.map = map;
+        this.metadata = metadata;
         this.watch = watch;
         this.surveys = surveys;
         this.directory = directory;
-        this.announcer = new Announcer(host, map, watch);
-        this.refitting = new Refitting(host, map, shards, directory, announcer);
+        this.announcer = new Announcer(host, metadata, watch);
+        this.refitting = new RecoveryFinalizer(host, metadata, shards, directory, announcer);
         this.succession = succession;
         this.lost = lost;
         this.newTokenHash = newTokenHash;
-        this.arrival = patience().arrival();
+        this.arrival = deadline().arrival();
     }
 
     /** See {@link Admin#forceRecovery}. */
     CompletableFuture<List<String>> run() {
-        return recover().thenCompose(report -> succession.conclude(report, patience()));
+        return recover().thenCompose(report -> succession.conclude(report, deadline()));
     }
 
     private CompletableFuture<List<String>> recover() {
-        map.topology().requireJoined();
-        lost.forEach(map.topology()::requireServer);
+        metadata.topology().requireJoined();
+        lost.forEach(metadata.topology()::requireServer);
         long startNanos = host.clock().monotonicNanos();
         return Futures.each(
-                        map.topology().serverNames(),
+                        metadata.topology().serverNames(),
                         server -> watch.consult(server).handle((_, _) -> server))
                 .thenCompose(_ -> lookTwice())
                 .thenCompose(found -> {
-                    if (lost.isEmpty() && found.last().isMapInDoubt()) {
+                    if (lost.isEmpty() && found.last().isMetadataInDoubt()) {
                         return resume(found.last());
                     } else if (lost.isEmpty() && found.stuck().isEmpty()) {
-                        return patience()
-                                .retry(map::refresh)
+                        return deadline()
+                                .retry(metadata::refresh)
                                 .thenCompose(now -> mayNeedRepair(now.cluster())
                                         ? force(checked(found), startNanos)
                                         : CompletableFuture.completedFuture(RecoveryReport.needless(
@@ -160,15 +160,15 @@ final class ForcedRecovery {
 
     /** An earlier run that was interrupted is finished too. */
     private CompletableFuture<List<String>> resume(Diagnosis found) {
-        return new Resumption(host, map, watch, surveys)
+        return new Resumption(host, metadata, watch, surveys)
                 .run(found)
-                .thenCompose(
-                        lines -> map.topology().isRecovering() ? recover() : CompletableFuture.completedFuture(lines));
+                .thenCompose(lines ->
+                        metadata.topology().isRecovering() ? recover() : CompletableFuture.completedFuture(lines));
     }
 
     private CompletableFuture<List<String>> force(Findings first, long startNanos) {
-        if (lacksMap(first.last()) || OperatorTokens.isReplacementDue(map.topology())) {
-            OperatorTokens.requireNew(newTokenHash, map.topology());
+        if (lacksMetadata(first.last()) || OperatorTokens.isReplacementDue(metadata.topology())) {
+            OperatorTokens.requireNew(newTokenHash, metadata.topology());
         }
         return outlastRestart(first, startNanos)
                 .thenCompose(this::begin)
@@ -181,37 +181,38 @@ final class ForcedRecovery {
         return lookTwice().thenApply(this::checked);
     }
 
-    /** Each step of the map's lets an election begin, its own or the other groups', which then gets its full time. */
+    /** Each step of the metadata's lets an election begin, its own or the other groups', which then gets its full time. */
     private CompletableFuture<Findings> lookTwice() {
-        return Diagnosis.firstHand(map.topology(), surveys)
+        return Diagnosis.firstHand(metadata.topology(), surveys)
                 .thenCompose(first -> first.leaderless().isEmpty()
                         ? CompletableFuture.completedFuture(new Findings(first, first))
-                        : Futures.after(map.loop(), ELECTION_NANOS)
-                                .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
-                                .thenCompose(last -> mapMovedOn(first, last)
+                        : Futures.after(metadata.loop(), ELECTION_NANOS)
+                                .thenCompose(_ -> Diagnosis.firstHand(metadata.topology(), surveys))
+                                .thenCompose(last -> metadataMovedOn(first, last)
                                         ? lookTwice()
                                         : CompletableFuture.completedFuture(new Findings(first, last))));
     }
 
-    private static boolean mapMovedOn(Diagnosis first, Diagnosis last) {
-        return (first.isMapInDoubt() && !last.isMapInDoubt()) || (lacksMap(first) && !lacksMap(last));
+    private static boolean metadataMovedOn(Diagnosis first, Diagnosis last) {
+        return (first.isMetadataInDoubt() && !last.isMetadataInDoubt())
+                || (lacksMetadata(first) && !lacksMetadata(last));
     }
 
-    private static boolean lacksMap(Diagnosis found) {
-        return found.leaderless().stream().anyMatch(ForcedRecovery::isMap);
+    private static boolean lacksMetadata(Diagnosis found) {
+        return found.leaderless().stream().anyMatch(ForcedRecovery::isMetadata);
     }
 
     /**
      * Servers that have only been restarted go on without asking whether they were written off. Even one may, as one of two
-     * voters, and no survivor can be sure who votes in its log. So the map is not forced until the lost ones have been
+     * voters, and no survivor can be sure who votes in its log. So the metadata is not forced until the lost ones have been
      * stopped for too long for that: see {@link Absence}.
      */
     private CompletableFuture<Findings> outlastRestart(Findings found, long startNanos) {
-        if (lost.isEmpty() || !lacksMap(found.last())) {
+        if (lost.isEmpty() || !lacksMetadata(found.last())) {
             return CompletableFuture.completedFuture(found);
         }
         return watchLost(startNanos + TimeUnit.MILLISECONDS.toNanos(Absence.LONG_MILLIS))
-                .thenCompose(_ -> Diagnosis.firstHand(map.topology(), surveys))
+                .thenCompose(_ -> Diagnosis.firstHand(metadata.topology(), surveys))
                 .thenApply(last -> checked(new Findings(found.last(), last)));
     }
 
@@ -219,7 +220,7 @@ final class ForcedRecovery {
         long leftNanos = untilNanos - host.clock().monotonicNanos();
         return leftNanos <= 0
                 ? Futures.done()
-                : Futures.after(map.loop(), Math.min(leftNanos, WATCH_NANOS))
+                : Futures.after(metadata.loop(), Math.min(leftNanos, WATCH_NANOS))
                         .thenCompose(_ -> surveys.of(lost, Service.REPORT, Heartbeat.parser()))
                         .thenAccept(reports -> requireNone(List.copyOf(reports.keySet())))
                         .thenCompose(_ -> watchLost(untilNanos));
@@ -252,7 +253,7 @@ final class ForcedRecovery {
         return found;
     }
 
-    /** A stuck map goes first, since other groups may be waiting only for it. */
+    /** A stuck metadata goes first, since other groups may be waiting only for it. */
     private CompletableFuture<Findings> begin(Findings found) {
         Outset outset = Outset.newBuilder()
                 .addAllLostServers(lost)
@@ -260,26 +261,26 @@ final class ForcedRecovery {
                 .setReplacesToken(true)
                 .build();
         GroupEntry group = found.stuck().isEmpty() ? null : found.stuck().getFirst();
-        if (group == null || !isMap(group)) {
+        if (group == null || !isMetadata(group)) {
             return enter(outset, found.stuck()).thenCompose(_ -> replaceToken()).thenApply(_ -> found);
         }
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
-                .setRecovered(map.topology().since(0))
+                .setRecovered(metadata.topology().since(0))
                 .setOutset(outset)
                 .build();
-        List<String> answering = map.topology().serverNames().stream()
+        List<String> answering = metadata.topology().serverNames().stream()
                 .filter(found.last()::answers)
                 .toList();
         return succession
-                .countSeats(answering, patience())
+                .countSeats(answering, deadline())
                 .thenCompose(_ -> found.isGone(group)
-                        ? foundEmptyMap()
+                        ? foundEmptyMetadata()
                         : CompletableFuture.completedFuture(found.last().holders(group)))
                 .thenCompose(holders -> revive(group, holders, newestCopy.toByteString()))
-                .thenCompose(_ -> patience().retry(map::refresh))
+                .thenCompose(_ -> deadline().retry(metadata::refresh))
                 .thenCompose(revived -> {
-                    if (!survivors.containsKey(Topology.MAP_GROUP)) {
+                    if (!survivors.containsKey(Topology.METADATA_GROUP)) {
                         return enter(outset, List.of());
                     }
                     epoch = revived.epoch();
@@ -290,11 +291,11 @@ final class ForcedRecovery {
     }
 
     /**
-     * This is a step of its own, so that the caller is judged by the revived map. Its log may end in a replacement that no
+     * This is a step of its own, so that the caller is judged by the revived metadata. Its log may end in a replacement that no
      * server had heard of, and the token that this replaced must not choose the next.
      */
     private CompletableFuture<Void> replaceToken() {
-        if (!OperatorTokens.isReplacementDue(map.topology())) {
+        if (!OperatorTokens.isReplacementDue(metadata.topology())) {
             return Futures.done();
         }
         return editWhileTokenIsDue(seen -> succession.precautions(epoch, seen))
@@ -303,7 +304,7 @@ final class ForcedRecovery {
     }
 
     private CompletableFuture<Topology> editWhileTokenIsDue(Function<Topology, List<Entry>> change) {
-        return map.edit(patience(), seen -> {
+        return metadata.edit(deadline(), seen -> {
             if (!OperatorTokens.isReplacementDue(seen)) {
                 return List.of();
             }
@@ -313,10 +314,10 @@ final class ForcedRecovery {
     }
 
     /**
-     * Gives this server a replica of the map to go on from, if it runs only so that its written-off files can be read. In
-     * a real cluster, a server's copy of the map may be too far behind to go on from.
+     * Gives this server a replica of the metadata to go on from, if it runs only so that its written-off files can be read. In
+     * a real cluster, a server's copy of the metadata may be too far behind to go on from.
      */
-    private CompletableFuture<List<String>> foundEmptyMap() {
+    private CompletableFuture<List<String>> foundEmptyMetadata() {
         List<String> self = List.of(watch.self().name());
         return WrittenOffFiles.areBeingRead(host).thenCompose(isCopy -> {
             if (!isCopy) {
@@ -324,13 +325,13 @@ final class ForcedRecovery {
                         Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
             }
             // It gets no leader until it is forced, since its witnesses are silent.
-            return replicas.create(Topology.MAP_GROUP, GroupRole.MAP.descriptor(), self, Duration.ofSeconds(1))
+            return replicas.create(Topology.METADATA_GROUP, GroupRole.MAP.descriptor(), self, Duration.ofSeconds(1))
                     .handle((_, _) -> self);
         });
     }
 
     private CompletableFuture<Void> enter(Outset outset, List<GroupEntry> stuck) {
-        return map.edit(patience(), seen -> {
+        return metadata.edit(deadline(), seen -> {
                     List<Entry> entries = Recoveries.outset(seen, outset, stuck);
                     epoch = entries.getFirst().getCluster().getEpoch();
                     return entries;
@@ -338,7 +339,7 @@ final class ForcedRecovery {
                 .thenCompose(announcer::announce);
     }
 
-    /** A group that changed or lost its leader between the two looks, or that the map had forgotten, waits a round. */
+    /** A group that changed or lost its leader between the two looks, or that the metadata had forgotten, waits a round. */
     private CompletableFuture<Void> recoverStuck(Findings found, int roundsLeft) {
         return close(found.stuck())
                 .thenCompose(_ -> recoverGroups(found))
@@ -358,7 +359,7 @@ final class ForcedRecovery {
 
     /** Writers may have begun changes in what was still open. Closing more takes a new epoch, which ends those. */
     private CompletableFuture<Void> close(List<GroupEntry> stuck) {
-        Topology seen = map.topology();
+        Topology seen = metadata.topology();
         if (seen.epoch() != epoch) {
             throw Recoveries.overtaken();
         }
@@ -370,19 +371,19 @@ final class ForcedRecovery {
     private CompletableFuture<?> recoverGroups(Findings found) {
         List<GroupEntry> left =
                 found.stuck().stream().filter(group -> !found.isGone(group)).toList();
-        return map.edit(patience(), seen -> {
+        return metadata.edit(deadline(), seen -> {
                     List<Entry> entries = new ArrayList<>(List.of(Entries.of(Recoveries.heldBy(epoch, seen))));
                     entries.addAll(endOfDrains(seen, found.last()));
                     entries.addAll(withHoldersFirst(seen, left, found.last()));
                     return entries;
                 })
-                .thenCompose(_ -> map.edit(patience(), seen -> writeOff(seen, found)))
+                .thenCompose(_ -> metadata.edit(deadline(), seen -> writeOff(seen, found)))
                 .thenCompose(marked -> announcer
                         .announce(marked)
                         .thenCompose(_ -> Futures.each(
                                 left,
                                 group -> revive(group, found.last().holders(group), firstCommand(group, marked)))))
-                .thenCompose(_ -> map.edit(patience(), this::withSurvivors));
+                .thenCompose(_ -> metadata.edit(deadline(), this::withSurvivors));
     }
 
     /** No group gets a copy on a draining server, so drains are called off if they would leave it with one, or none. */
@@ -458,11 +459,11 @@ final class ForcedRecovery {
 
     /** What shuts out earlier changes before the group serves anything. */
     private static ByteString firstCommand(GroupEntry group, Topology marked) {
-        if (isMap(group)) {
+        if (isMetadata(group)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "the map has lost its leader; run this again");
         }
         return group.hasShard()
-                ? Refitting.hold(marked, group, true).build().toByteString()
+                ? RecoveryFinalizer.hold(marked, group, true).build().toByteString()
                 : DirectoryMachine.fenceOfAll(marked.version());
     }
 
@@ -470,7 +471,7 @@ final class ForcedRecovery {
     private CompletableFuture<Void> revive(GroupEntry group, List<String> holders, ByteString firstCommand) {
         return replicas.recover(group.getId(), holders, firstCommand)
                 .thenAccept(server -> survivors.put(group.getId(), server))
-                .exceptionallyCompose(failure -> Diagnosis.firstHand(map.topology(), surveys)
+                .exceptionallyCompose(failure -> Diagnosis.firstHand(metadata.topology(), surveys)
                         .thenAccept(now -> {
                             if (!now.hasLeader(group)) {
                                 throw new Refusal(
@@ -481,15 +482,15 @@ final class ForcedRecovery {
                         }));
     }
 
-    private static boolean isMap(GroupEntry group) {
-        return group.getId() == Topology.MAP_GROUP;
+    private static boolean isMetadata(GroupEntry group) {
+        return group.getId() == Topology.METADATA_GROUP;
     }
 
     private static String title(GroupEntry group) {
         return RecoveryReport.title(group.getId(), Diagnosis.holds(group));
     }
 
-    private Patience patience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private RetryDeadline deadline() {
+        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 }

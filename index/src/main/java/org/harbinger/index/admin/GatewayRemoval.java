@@ -7,36 +7,37 @@ import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
 
 /**
  * Deletes a gateway that has no sensors, without stranding one that is being registered meanwhile.
  *
  * <ol>
- *   <li>Close the gateway in the map, so that a server with that map puts no sensor behind it.
- *   <li>Fence the directory, so that no server with an older map can. Each partition says if one is on its way.
+ *   <li>Close the gateway in the metadata, so that a server with that metadata puts no sensor behind it.
+ *   <li>Fence the directory, so that no server with older metadata can. Each partition says if one is on its way.
  *   <li>Delete the gateway if none is, and no shard has one; and otherwise open it again.
  * </ol>
  *
  * <p>If the request stops after the first step, {@link Removals} takes the others. Putting the gateway calls them off.
  */
-record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, String id, Patience patience) {
+record GatewayRemoval(
+        MetadataWriter writer, ShardCalls shards, Directory directory, String id, RetryDeadline deadline) {
     /** Says whether there was such a gateway. The first look spares one that is plainly in use from being closed. */
     CompletableFuture<Boolean> run() {
-        return patience.retry(writer.map()::refresh)
+        return deadline.retry(writer.metadata()::refresh)
                 .thenCompose(topology -> topology.gateway(id) == null || attemptIn(topology) != 0
                         ? CompletableFuture.completedFuture(Optional.<String>empty())
                         : anySensor(topology))
                 .thenCompose(sensor -> {
                     refuseIfUsed(sensor);
-                    return writer.edit(patience, MapWriter.gateway(id), this::closing);
+                    return writer.edit(deadline, MetadataWriter.gateway(id), this::closing);
                 })
                 .thenCompose(closed -> closed.gateway(id) == null
                         ? CompletableFuture.completedFuture(false)
@@ -61,12 +62,12 @@ record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, 
     /** The steps after the first. */
     CompletableFuture<Void> carryOn(Topology closed) {
         return directory
-                .fenceGateway(id, closed.version(), patience)
+                .fenceGateway(id, closed.version(), deadline)
                 .thenCompose(quiet -> quiet
-                        ? patience.retry(writer.map()::refresh).thenCompose(this::anySensor)
+                        ? deadline.retry(writer.metadata()::refresh).thenCompose(this::anySensor)
                         : CompletableFuture.completedFuture(Optional.of("one that is being registered")))
-                .thenCompose(sensor -> writer.map()
-                        .edit(patience, seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
+                .thenCompose(sensor -> writer.metadata()
+                        .edit(deadline, seen -> ending(seen, attemptIn(closed), sensor.isEmpty()))
                         .thenAccept(_ -> refuseIfUsed(sensor)));
     }
 
@@ -93,7 +94,7 @@ record GatewayRemoval(MapWriter writer, ShardCalls shards, Directory directory, 
         return Futures.gather(
                         topology.kinds(),
                         kind -> shards.readAll(
-                                kind.name(), ShardRead.newBuilder().setGateway(id), patience))
+                                kind.name(), ShardRead.newBuilder().setGateway(id), deadline))
                 .thenApply(replies -> replies.stream()
                         .flatMap(reply -> reply.getSensorsList().stream())
                         .map(sensor -> sensor.getRegistration().getId())

@@ -8,13 +8,13 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.SharedGateways;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.OldCluster;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.SharedGateways;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.OldCluster;
 
 /**
  * Gateways to be saved in one step. Two clusters would each spend a sensor's whole budget, and cancel each other's arms, so
@@ -93,9 +93,9 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         return write.entries(seen, cluster);
     }
 
-    MapWriter.Edit edit(Topology seen) {
-        return new MapWriter.Edit(
-                gateways.stream().map(Gateway::id).map(MapWriter::gateway).toList(),
+    MetadataWriter.Edit edit(Topology seen) {
+        return new MetadataWriter.Edit(
+                gateways.stream().map(Gateway::id).map(MetadataWriter::gateway).toList(),
                 entries(seen, seen.cluster().toBuilder()));
     }
 

@@ -9,24 +9,25 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.harbinger.index.calls.Patience;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
 import org.jspecify.annotations.Nullable;
 
 /** One write to a key. A secret may be under several names, and whatever ends it under one ends it under all. */
-record KeyWriter(MapWriter writer, String name, Patience patience) {
+record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline) {
     CompletableFuture<ApiKey> change(Function<Optional<ApiKey>, ApiKey> change) {
         AtomicReference<@Nullable ApiKey> saved = new AtomicReference<>();
-        return writer.edit(patience, seen -> {
+        return writer.edit(deadline, seen -> {
                     ApiKey old = seen.key(name);
                     // A late copy of a request for a new secret must not replace the one that its twin has shown.
-                    ApiKey key = old != null && MapWriter.isRetry(patience.arrival(), MapWriter.key(name), seen)
-                            ? old
-                            : change.apply(Optional.ofNullable(old));
+                    ApiKey key =
+                            old != null && MetadataWriter.isRetry(deadline.arrival(), MetadataWriter.key(name), seen)
+                                    ? old
+                                    : change.apply(Optional.ofNullable(old));
                     saved.set(key);
                     return edit(seen, key);
                 })
@@ -36,9 +37,9 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
     /** As in {@link Admin#restoreKey}. */
     CompletableFuture<Boolean> restore(ApiKey key) {
         return writer.edit(
-                        patience,
+                        deadline,
                         seen -> seen.key(name) != null || wasRevoked(key, seen)
-                                ? new MapWriter.Edit(List.of(), List.of())
+                                ? new MetadataWriter.Edit(List.of(), List.of())
                                 : edit(seen, key))
                 .thenApply(now -> key.equals(now.key(name)));
     }
@@ -54,7 +55,7 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
     /** Says whether there was such a key. */
     CompletableFuture<Boolean> revoke() {
         AtomicBoolean existed = new AtomicBoolean();
-        return writer.edit(patience, seen -> {
+        return writer.edit(deadline, seen -> {
                     existed.compareAndSet(false, seen.key(name) != null);
                     return edit(seen, null);
                 })
@@ -62,7 +63,7 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
     }
 
     /** The secrets are things too, so that a write which gives one another name cannot slip past its revocation. */
-    private MapWriter.Edit edit(Topology seen, @Nullable ApiKey next) {
+    private MetadataWriter.Edit edit(Topology seen, @Nullable ApiKey next) {
         ApiKey old = seen.key(name);
         List<Entry> entries = new ArrayList<>();
         if (old != null && (next == null || !next.secretHash().equals(old.secretHash()))) {
@@ -77,7 +78,7 @@ record KeyWriter(MapWriter writer, String name, Patience patience) {
         Stream<String> secrets = Stream.concat(Stream.ofNullable(old), Stream.ofNullable(next))
                 .map(key -> "the secret with hash " + key.secretHash())
                 .distinct();
-        return new MapWriter.Edit(
-                Stream.concat(Stream.of(MapWriter.key(name)), secrets).toList(), entries);
+        return new MetadataWriter.Edit(
+                Stream.concat(Stream.of(MetadataWriter.key(name)), secrets).toList(), entries);
     }
 }

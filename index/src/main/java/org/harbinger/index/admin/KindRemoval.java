@@ -9,16 +9,16 @@ import java.util.function.Supplier;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.KindEntry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.KindEntry;
 import org.harbinger.index.placement.PlacementDraft;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.Command;
@@ -28,10 +28,10 @@ import org.jspecify.annotations.Nullable;
  * Deletes a kind that has no sensors, without losing one that is being registered meanwhile.
  *
  * <ol>
- *   <li>Close the kind in the map, so that a server with that map adds no sensor to it.
- *   <li>Fence it in each directory partition, so that no server with an older map can. Each says if it has one already.
- *   <li>Doom the kind in the map if none has, and otherwise open it again.
- *   <li>Retire its shards. They linger for a while, and a server with an older map would take them for those of the
+ *   <li>Close the kind in the metadata, so that a server with that metadata adds no sensor to it.
+ *   <li>Fence it in each directory partition, so that no server with older metadata can. Each says if it has one already.
+ *   <li>Doom the kind in the metadata if none has, and otherwise open it again.
+ *   <li>Retire its shards. They linger for a while, and a server with older metadata would take them for those of the
  *       next kind with this name.
  *   <li>Delete the kind and its shards. If it has a replacement, add that in the same change.
  * </ol>
@@ -40,18 +40,18 @@ import org.jspecify.annotations.Nullable;
  * is doomed.
  */
 record KindRemoval(
-        MapWriter writer,
+        MetadataWriter writer,
         ShardCalls shards,
         Directory directory,
         Supplier<CompletableFuture<List<String>>> runningServers,
         String name,
-        Patience patience) {
+        RetryDeadline deadline) {
     /** Says whether there was such a kind. If there was none, the replacement is not added. */
     CompletableFuture<Boolean> run(@Nullable Kind replacement) {
-        return patience.retry(writer.map()::refresh)
+        return deadline.retry(writer.metadata()::refresh)
                 .thenCompose(topology ->
                         topology.kind(name) == null || attemptIn(topology) != 0 ? Futures.done() : requireEmptyShards())
-                .thenCompose(_ -> writer.edit(patience, MapWriter.kind(name), seen -> closing(seen, replacement)))
+                .thenCompose(_ -> writer.edit(deadline, MetadataWriter.kind(name), seen -> closing(seen, replacement)))
                 .thenCompose(closed -> closed.kind(name) == null
                         ? CompletableFuture.completedFuture(false)
                         : carryOn(closed).thenApply(_ -> true));
@@ -63,10 +63,10 @@ record KindRemoval(
             return Futures.done();
         }
         List<Long> groups = groupsIn(topology);
-        return Futures.each(groups, group -> patience.retry(() -> retire(group)))
+        return Futures.each(groups, group -> deadline.retry(() -> retire(group)))
                 .thenCompose(_ -> runningServers.get())
                 .thenCompose(alive ->
-                        writer.map().edit(patience, seen -> deletion(seen, attemptIn(topology), groups, alive)))
+                        writer.metadata().edit(deadline, seen -> deletion(seen, attemptIn(topology), groups, alive)))
                 .thenCompose(this::finish);
     }
 
@@ -87,7 +87,7 @@ record KindRemoval(
 
     /** Spares a kind that is plainly in use from being closed for a moment. */
     private CompletableFuture<Void> requireEmptyShards() {
-        return shards.readAll(name, ShardRead.newBuilder(), patience).thenAccept(replies -> {
+        return shards.readAll(name, ShardRead.newBuilder(), deadline).thenAccept(replies -> {
             if (replies.stream().anyMatch(reply -> reply.getInfo().getSensors() > 0)) {
                 throw inUse();
             }
@@ -115,10 +115,10 @@ record KindRemoval(
     /** The steps after the first. */
     CompletableFuture<Void> carryOn(Topology closed) {
         return directory
-                .fence(name, closed.version(), patience)
-                .thenCompose(unused -> writer.map().edit(patience, seen -> verdict(seen, closed, unused)))
+                .fence(name, closed.version(), deadline)
+                .thenCompose(unused -> writer.metadata().edit(deadline, seen -> verdict(seen, closed, unused)))
                 .thenCompose(judged -> {
-                    // Its groups leave the map only with it, whoever finished the deletion.
+                    // Its groups leave the metadata only with it, whoever finished the deletion.
                     boolean remains = groupsIn(closed).stream().anyMatch(group -> judged.group(group) != null)
                             || (groupsIn(closed).isEmpty() && judged.kind(name) != null);
                     if (remains && !isDoomed(judged, name)) {
@@ -142,9 +142,9 @@ record KindRemoval(
                 : reopening(seen, name);
     }
 
-    /** A group that has left the map was retired by someone else, or never served. */
+    /** A group that has left the metadata was retired by someone else, or never served. */
     private CompletableFuture<Void> retire(long group) {
-        return writer.map().topology().group(group) == null
+        return writer.metadata().topology().group(group) == null
                 ? Futures.done()
                 : Futures.discard(shards.submit(group, Command.newBuilder().setDistrust(ShardMachine.RETIREMENT)));
     }

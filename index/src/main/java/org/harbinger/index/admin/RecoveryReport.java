@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.harbinger.index.directory.Reconciliation;
-import org.harbinger.index.map.wire.Forced;
-import org.harbinger.index.map.wire.Loss;
-import org.harbinger.index.map.wire.Recovery;
-import org.harbinger.index.map.wire.Repairs;
+import org.harbinger.index.metadata.wire.Forced;
+import org.harbinger.index.metadata.wire.Loss;
+import org.harbinger.index.metadata.wire.Recovery;
+import org.harbinger.index.metadata.wire.Repairs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

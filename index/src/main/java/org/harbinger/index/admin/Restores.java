@@ -9,29 +9,29 @@ import java.util.function.UnaryOperator;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
-import org.harbinger.index.map.BackupMark;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.SharedGateways;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.ClusterEntryOrBuilder;
-import org.harbinger.index.map.wire.Loss;
-import org.harbinger.index.map.wire.Repairs;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.SharedGateways;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.ClusterEntryOrBuilder;
+import org.harbinger.index.metadata.wire.Loss;
+import org.harbinger.index.metadata.wire.Repairs;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.runtime.Host;
 
-/** The state of a restore in the map, from its start to its end. {@link Admin} describes each step. */
-record Restores(Host host, MapCache map, ShardCalls shards, Directory directory, Announcer announcer) {
-    private static final long MARK_PATIENCE_NANOS = 10_000_000_000L;
+/** The state of a restore in the metadata, from its start to its end. {@link Admin} describes each step. */
+record Restores(Host host, MetadataCache metadata, ShardCalls shards, Directory directory, Announcer announcer) {
+    private static final long MARK_TIMEOUT_NANOS = 10_000_000_000L;
     private static final String THING = "the restore";
     private static final String UNNAMED = "";
     private static final String NOT_COVERED =
@@ -44,9 +44,9 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     /** A cluster whose disks are full must still be backed up, so a failure only leaves the backup without a mark. */
     CompletableFuture<Long> beginBackup() {
         long fresh = host.newRandom().nextLong() | 1;
-        return map.serve(_ -> {
-            Patience brief = new Patience(host, MARK_PATIENCE_NANOS);
-            return map.edit(brief, seen -> BackupMark.setting(seen, fresh))
+        return metadata.serve(_ -> {
+            RetryDeadline brief = new RetryDeadline(host, MARK_TIMEOUT_NANOS);
+            return metadata.edit(brief, seen -> BackupMark.setting(seen, fresh))
                     .thenCompose(marked ->
                             directory.fenceAll(marked.version(), brief).thenApply(_ -> BackupMark.in(marked)))
                     .exceptionally(_ -> BackupMark.NONE);
@@ -54,11 +54,11 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     }
 
     CompletableFuture<Boolean> mark(boolean underWay, String backup) {
-        return map.serve(patience -> (underWay ? Futures.done() : announcer.outliveCounts())
-                .thenCompose(_ -> patience.retry(map::refresh))
+        return metadata.serve(deadline -> (underWay ? Futures.done() : announcer.outliveCounts())
+                .thenCompose(_ -> deadline.retry(metadata::refresh))
                 .thenCompose(before -> edit(
-                                patience,
-                                underWay ? List.of(THING, MapWriter.RESTORE_START) : List.of(THING),
+                                deadline,
+                                underWay ? List.of(THING, MetadataWriter.RESTORE_START) : List.of(THING),
                                 cluster -> underWay ? begun(cluster, before, backup) : givenUp(cluster, backup))
                         .thenCompose(saved -> underWay ? announceStart(saved) : announcer.announce(saved))
                         .thenApply(_ -> backup.equals(UNNAMED)
@@ -66,25 +66,25 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                                 : unfinished(before.cluster()).contains(backup))));
     }
 
-    /** A silent server may still be answering searches, so the shards are closed to its older map. */
+    /** A silent server may still be answering searches, so the shards are closed to its older metadata. */
     private CompletableFuture<Void> announceStart(Topology begun) {
         return announcer
                 .announceToAll(begun)
-                .exceptionallyCompose(_ -> new ShardNotices(announcer, shards).closeToOlderMaps(begun, patience()));
+                .exceptionallyCompose(_ -> new ShardNotices(announcer, shards).closeToOlderMetadata(begun, deadline()));
     }
 
     CompletableFuture<Void> distrustAll(long highestSeq) {
         Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return map.serve(patience -> distrustAll(highestSeq, List.of(THING), patience));
+        return metadata.serve(deadline -> distrustAll(highestSeq, List.of(THING), deadline));
     }
 
     /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
-    CompletableFuture<Void> distrustAgain(Patience patience) {
-        return distrustAll(0, List.of(), patience);
+    CompletableFuture<Void> distrustAgain(RetryDeadline deadline) {
+        return distrustAll(0, List.of(), deadline);
     }
 
-    private CompletableFuture<Void> distrustAll(long highestSeq, List<String> things, Patience patience) {
-        return edit(patience, things, cluster -> {
+    private CompletableFuture<Void> distrustAll(long highestSeq, List<String> things, RetryDeadline deadline) {
+        return edit(deadline, things, cluster -> {
                     long nowMillis = directory.civilMillis();
                     cluster.getRepairsBuilder().setRestoredAtMs(nowMillis);
                     return cluster.setSeqFloor(
@@ -95,10 +95,10 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
     }
 
     CompletableFuture<List<String>> end(String backup, long backupMark, long epoch) {
-        RequestArrival arrival = patience().arrival(); // The later steps run on other threads.
+        RequestArrival arrival = deadline().arrival(); // The later steps run on other threads.
         return announcer
                 .outliveCounts()
-                .thenCompose(_ -> patience().retry(map::refresh))
+                .thenCompose(_ -> deadline().retry(metadata::refresh))
                 .thenCompose(before -> {
                     Loss loss = before.cluster().getRepairs().getLoss();
                     boolean covered = backupMark != BackupMark.NONE && backupMark == loss.getCoveringMark();
@@ -114,7 +114,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
             String backup, long epoch, Loss loss, List<String> missing, boolean unnamed) {
         Loss left = RecoveryReport.naming(loss, missing).setUnnamed(unnamed).build();
         boolean whole = missing.isEmpty() && !unnamed;
-        return map.serve(patience -> edit(patience, cluster -> {
+        return metadata.serve(deadline -> edit(deadline, cluster -> {
                     if (cluster.getEpoch() != epoch) {
                         throw new Refusal(Refusal.Code.CONFLICT, "a recovery has come between; run the restore again");
                     }
@@ -149,29 +149,29 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
                         .setKeepsReadings(true)
                         .setKeepsMoveDates(true)
                         .setRestoredAtMs(raised.cluster().getRepairs().getRestoredAtMs())
-                        .setMapVersion(raised.version())
+                        .setMetadataVersion(raised.version())
                         .setCautious(true));
-        Patience patience = patience();
-        return patience.retry(() -> shards.submitToAll(kind, command, patience).thenAccept(replies -> {
+        RetryDeadline deadline = deadline();
+        return deadline.retry(() -> shards.submitToAll(kind, command, deadline).thenAccept(replies -> {
             if (replies.stream()
                     .anyMatch(one ->
                             one.getInfo().getWritableToCell() < one.getInfo().getToCell())) {
-                throw Patience.notYet("a shard is being split");
+                throw RetryDeadline.notYet("a shard is being split");
             }
         }));
     }
 
-    private CompletableFuture<Topology> edit(Patience patience, UnaryOperator<ClusterEntry.Builder> change) {
-        return edit(patience, List.of(THING), change);
+    private CompletableFuture<Topology> edit(RetryDeadline deadline, UnaryOperator<ClusterEntry.Builder> change) {
+        return edit(deadline, List.of(THING), change);
     }
 
     private CompletableFuture<Topology> edit(
-            Patience patience, List<String> things, UnaryOperator<ClusterEntry.Builder> change) {
-        return directory.mapWriter().edit(patience, seen -> {
+            RetryDeadline deadline, List<String> things, UnaryOperator<ClusterEntry.Builder> change) {
+        return directory.metadataWriter().edit(deadline, seen -> {
             if (seen.isRecovering()) {
                 throw new Refusal(Refusal.Code.CONFLICT, "a forced recovery must finish first; see status");
             }
-            return new MapWriter.Edit(things, List.of(Entries.of(change.apply(seen.cluster().toBuilder()))));
+            return new MetadataWriter.Edit(things, List.of(Entries.of(change.apply(seen.cluster().toBuilder()))));
         });
     }
 
@@ -215,7 +215,7 @@ record Restores(Host host, MapCache map, ShardCalls shards, Directory directory,
         return cluster.setRestoring(!backups.isEmpty() || repairs.hasLoss());
     }
 
-    private Patience patience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private RetryDeadline deadline() {
+        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 }

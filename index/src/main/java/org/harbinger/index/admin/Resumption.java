@@ -3,28 +3,28 @@ package org.harbinger.index.admin;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.Surveys;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
+import org.harbinger.index.metadata.Surveys;
 import org.harbinger.runtime.Host;
 
 /**
- * What a recovery that names no lost server does while the map is {@linkplain Diagnosis#isMapInDoubt in doubt}. It passes on
- * the operator's word that the map went on nowhere else. Each group then elects as after any restart, so nothing is forced.
+ * What a recovery that names no lost server does while the metadata is {@linkplain Diagnosis#isMetadataInDoubt in doubt}. It passes on
+ * the operator's confirmation that the metadata went on nowhere else. Each group then elects as after any restart, so nothing is forced.
  */
-record Resumption(Host host, MapCache map, MapWatch watch, Surveys surveys) {
-    /** For the other groups, which cannot elect before the map has. */
+record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Surveys surveys) {
+    /** For the other groups, which cannot elect before the metadata has. */
     private static final long ELECTIONS_NANOS = 10_000_000_000L;
 
     /** Gives lines for the operator. */
     CompletableFuture<List<String>> run(Diagnosis found) {
-        Patience patience = new Patience(host, Patience.USUAL_NANOS);
+        RetryDeadline deadline = new RetryDeadline(host, RetryDeadline.USUAL_NANOS);
         return Futures.each(
                         found.holders(found.leaderless().getFirst()),
-                        server -> patience.retry(() -> watch.excuse(server)))
-                .thenCompose(_ -> patience.retry(map::refresh))
-                .thenCompose(_ -> new Patience(host, ELECTIONS_NANOS)
+                        server -> deadline.retry(() -> watch.excuse(server)))
+                .thenCompose(_ -> deadline.retry(metadata::refresh))
+                .thenCompose(_ -> new RetryDeadline(host, ELECTIONS_NANOS)
                         .retry(this::requireLeaders)
                         .handle((_, failure) -> failure == null))
                 .thenApply(allLead -> List.of(
@@ -33,9 +33,9 @@ record Resumption(Host host, MapCache map, MapWatch watch, Surveys surveys) {
     }
 
     private CompletableFuture<Void> requireLeaders() {
-        return Diagnosis.of(map.topology(), surveys).thenAccept(now -> {
+        return Diagnosis.of(metadata.topology(), surveys).thenAccept(now -> {
             if (!now.leaderless().isEmpty()) {
-                throw Patience.notYet("some groups have no leader");
+                throw RetryDeadline.notYet("some groups have no leader");
             }
         });
     }

@@ -6,15 +6,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
-import org.harbinger.index.map.ControlSeats;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.OperatorTokens;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.WatchReply;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.metadata.ControlSeats;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
+import org.harbinger.index.metadata.OperatorTokens;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.WatchReply;
 
 /**
  * Settles, for one run of a forced recovery, whether the servers that it leaves behind can still serve as the old cluster.
@@ -22,32 +22,32 @@ import org.harbinger.index.map.wire.WatchReply;
  * Two clusters would each spend every sensor's budget, so the new one reads none until the operator says that the old one has stopped.
  */
 final class Succession {
-    private final MapCache map;
-    private final MapWatch watch;
+    private final MetadataCache metadata;
+    private final MetadataWatch watch;
     private final Restores restores;
     private final boolean saidToBeStopped;
     private final Map<String, WatchReply> repliesBefore = new ConcurrentHashMap<>();
     private volatile boolean shutOut;
 
-    Succession(MapCache map, MapWatch watch, Restores restores, boolean oldClusterStopped) {
-        this.map = map;
+    Succession(MetadataCache metadata, MetadataWatch watch, Restores restores, boolean oldClusterStopped) {
+        this.metadata = metadata;
         this.watch = watch;
         this.restores = restores;
         this.saidToBeStopped = oldClusterStopped;
     }
 
-    /** Call it before the map is forced, which wipes out who its voters were. */
-    CompletableFuture<?> countSeats(List<String> survivors, Patience patience) {
-        if (OperatorTokens.isReplacementDue(map.topology())) {
+    /** Call it before the metadata is forced, which wipes out who its voters were. */
+    CompletableFuture<?> countSeats(List<String> survivors, RetryDeadline deadline) {
+        if (OperatorTokens.isReplacementDue(metadata.topology())) {
             return Futures.done(); // An interrupted run has forced it already.
         }
         return Futures.each(
                 survivors,
-                server -> patience.retry(() -> watch.consult(server))
+                server -> deadline.retry(() -> watch.consult(server))
                         .thenAccept(reply -> repliesBefore.put(server, reply)));
     }
 
-    /** Has the surviving seats save the forced map. */
+    /** Has the surviving seats save the forced metadata. */
     CompletableFuture<Void> inform(Topology forced) {
         ControlSeats seats = new ControlSeats(forced, repliesBefore);
         return Futures.gather(
@@ -57,21 +57,21 @@ final class Succession {
                 .thenAccept(informed -> shutOut = seats.shutOutTheRest(informed));
     }
 
-    /** The entries that make the forced map that of a new cluster, if it must be. */
+    /** The entries that make the forced metadata that of a new cluster, if it must be. */
     List<Entry> precautions(long epoch, Topology seen) {
         return shutOut || saidToBeStopped
                 ? List.of()
                 : GatewayWrite.leavingOldCluster(seen, Recoveries.heldBy(epoch, seen));
     }
 
-    /** Resumes the gateways if the operator has given the word, and adds to the report how they stand. */
-    CompletableFuture<List<String>> conclude(List<String> report, Patience patience) {
-        if (!map.topology().cluster().getRepairs().hasOldCluster()) {
+    /** Resumes the gateways if the operator has confirmed it, and adds to the report how they stand. */
+    CompletableFuture<List<String>> conclude(List<String> report, RetryDeadline deadline) {
+        if (!metadata.topology().cluster().getRepairs().hasOldCluster()) {
             return CompletableFuture.completedFuture(report);
         }
         CompletableFuture<String> line = saidToBeStopped
-                ? restores.distrustAgain(patience)
-                        .thenCompose(_ -> map.edit(patience, GatewayWrite::oldClusterStopped))
+                ? restores.distrustAgain(deadline)
+                        .thenCompose(_ -> metadata.edit(deadline, GatewayWrite::oldClusterStopped))
                         .thenApply(
                                 _ -> "The gateways that a recovery paused are resumed. Every budget counts as spent.")
                 : CompletableFuture.completedFuture(RecoveryReport.NEW_CLUSTER + " " + RecoveryReport.WAY_TO_RESUME);

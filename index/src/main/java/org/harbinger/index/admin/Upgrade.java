@@ -10,12 +10,12 @@ import java.util.function.Predicate;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Surveys;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Surveys;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /**
@@ -33,7 +33,7 @@ public final class Upgrade {
     private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(10);
 
     private final Rpc rpc;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final Surveys surveys;
 
     /**
@@ -43,9 +43,9 @@ public final class Upgrade {
      */
     public record Outcome(int previousVersion, int version, List<String> down) {}
 
-    public Upgrade(Rpc rpc, MapCache map, Surveys surveys) {
+    public Upgrade(Rpc rpc, MetadataCache metadata, Surveys surveys) {
         this.rpc = rpc;
-        this.map = map;
+        this.metadata = metadata;
         this.surveys = surveys;
         rpc.register(
                 Service.PREPARE_VERSION.number(),
@@ -56,8 +56,8 @@ public final class Upgrade {
 
     /** Moves the cluster to the newest version that its servers speak. Fails with a {@link Refusal}. */
     public CompletableFuture<Outcome> finalizeUpgrade() {
-        return map.serve(patience -> patience.retry(map::refresh).thenCompose(topology -> {
-            patience.arrival().requireToken(topology.operatorTokenHash());
+        return metadata.serve(deadline -> deadline.retry(metadata::refresh).thenCompose(topology -> {
+            deadline.arrival().requireToken(topology.operatorTokenHash());
             if (topology.isRecovering()) {
                 throw conflict("a forced recovery must finish first; see status");
             }
@@ -65,17 +65,17 @@ public final class Upgrade {
             int previous = rpc.versions().inUse();
             return ask(running)
                     .thenApply(reports -> agreedVersion(running, reports))
-                    .thenCompose(version -> switchTo(version, running, patience)
+                    .thenCompose(version -> switchTo(version, running, deadline)
                             .thenApply(_ -> new Outcome(previous, version, names(topology, Server::down))));
         }));
     }
 
-    private CompletableFuture<?> switchTo(int version, List<String> servers, Patience patience) {
-        patience.requireStillWanted();
+    private CompletableFuture<?> switchTo(int version, List<String> servers, RetryDeadline deadline) {
+        deadline.requireStillWanted();
         ByteString request = UInt32Value.of(version).toByteString();
         return Futures.each(
                         servers,
-                        server -> patience.retry(
+                        server -> deadline.retry(
                                 () -> rpc.call(server, Service.PREPARE_VERSION.number(), request, PREPARE_TIMEOUT)))
                 .thenCompose(_ -> rpc.versions().use(version))
                 .thenCompose(_ -> ask(servers));

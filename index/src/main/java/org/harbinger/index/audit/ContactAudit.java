@@ -20,7 +20,7 @@ import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Registry.Charges;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -144,10 +144,10 @@ public final class ContactAudit {
     /** A recovery or a restore loses charges along with the numbers that would show the gap. */
     private synchronized boolean mayHaveForgotten() {
         noteSeqFloor();
-        Topology map = topology.get();
+        Topology metadata = topology.get();
         long sinceMillis = TimeUnit.NANOSECONDS.toMillis(clock.monotonicNanos() - seqFloorSeenNanos);
-        return map.isRecovering()
-                || map.cluster().getRestoring()
+        return metadata.isRecovering()
+                || metadata.cluster().getRestoring()
                 || (seqFloor != 0 && sinceMillis < AuditFiles.HOUR_MILLIS);
     }
 

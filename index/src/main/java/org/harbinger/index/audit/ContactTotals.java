@@ -6,7 +6,7 @@ import org.harbinger.api.Purpose;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.ContactCounts;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.Surveys;
+import org.harbinger.index.metadata.Surveys;
 import org.harbinger.runtime.Clock;
 
 /** Gathers every server's count of the contacts that it has made. Thread-safe. */

@@ -17,7 +17,7 @@ import org.harbinger.core.plan.wire.ServerQuality;
 import org.harbinger.core.plan.wire.ShardQuality;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.calls.SharedResult;
-import org.harbinger.index.map.Surveys;
+import org.harbinger.index.metadata.Surveys;
 import org.harbinger.runtime.Clock;
 
 /** Pools, by kind, what the leaders of shards estimate of their answers' quality. Thread-safe. */

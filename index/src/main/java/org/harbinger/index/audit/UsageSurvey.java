@@ -12,8 +12,8 @@ import org.harbinger.index.audit.wire.UsageCount;
 import org.harbinger.index.audit.wire.UsageCounts;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.calls.SharedResult;
-import org.harbinger.index.map.Surveys;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Surveys;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Clock;
 
 /** Gathers how much is used of the sensors' budgets, the gateways' capacity and the apps' quotas. Thread-safe. */

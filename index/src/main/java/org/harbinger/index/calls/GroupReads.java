@@ -15,7 +15,7 @@ import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
-import org.harbinger.index.map.wire.GroupRead;
+import org.harbinger.index.metadata.wire.GroupRead;
 
 /**
  * Linearizable reads of one type of machine, from any server. Thread-safe.
@@ -89,7 +89,7 @@ public final class GroupReads<R extends MessageLite> {
         Group group = replicas.local(read.getGroup());
         if (group == null) {
             return CompletableFuture.failedFuture(
-                    Patience.notYet(rpc.self() + " has no replica of group " + read.getGroup()));
+                    RetryDeadline.notYet(rpc.self() + " has no replica of group " + read.getGroup()));
         }
         return group.confirmRead()
                 .thenApplyAsync(confirmed -> answer.apply(group.machine(), read.getRequest()), group.loop());

@@ -4,21 +4,21 @@ import org.harbinger.cluster.Rpc;
 
 /** Every call between index servers, apart from replication's own. The numbers are part of the wire format. */
 public enum Service {
-    READ_MAP(0),
+    READ_METADATA(0),
     READ_DIRECTORY(1),
     READ_SHARD(2),
-    WATCH_MAP(3),
+    WATCH_METADATA(3),
     HEARTBEAT(4),
     REPORT(5),
     SPLIT_BUSIEST(6),
-    /** The map's leader puts one question to every server. */
+    /** The metadata leader puts one question to every server. */
     SURVEY(7),
-    /** The operator says that the map has not gone on anywhere else. */
+    /** The operator says that the metadata has not gone on anywhere else. */
     EXCUSE_ABSENCE(8),
-    /** The map's leader has a change for a server that has not polled it. */
-    MAP_CHANGED(9),
-    /** A server is to save the map of a forced recovery. */
-    SAVE_MAP(10),
+    /** The metadata leader has a change for a server that has not polled it. */
+    METADATA_CHANGED(9),
+    /** A server is to save the metadata of a forced recovery. */
+    SAVE_METADATA(10),
     /** A coordinator asks a replica for its part of an answer. */
     PART(16),
     /** Waiting queries ask their shards' leaders to read sensors. */
@@ -42,7 +42,7 @@ public enum Service {
     QUALITY(29),
     CONTACT_TOTALS(24),
     USAGE(79),
-    /** The map's leader issues tickets, which order writes. */
+    /** The metadata leader issues tickets, which order writes. */
     TICKETS(61),
     CIVIL_TIME(28);
 

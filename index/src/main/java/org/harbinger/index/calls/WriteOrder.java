@@ -1,7 +1,7 @@
 package org.harbinger.index.calls;
 
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.wire.WriteStamp;
 
 /**
  * A write's place among all writes. Every write, even one that changes nothing, leaves its ticket on what it is for, and

@@ -10,12 +10,12 @@ import org.harbinger.core.arm.Terms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
-import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.Point;
-import org.harbinger.index.shard.wire.Stay;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,11 +33,19 @@ public record BackedUp(
         ByteString model,
         boolean modelOutdated,
         Liabilities liabilities,
-        Stay stay) {
+        LocationEpoch stay) {
     /** One whose neighbours were calm, and that has no liabilities and has never moved. */
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
-        this(sensor, reading, misses, answeredOutOfService, model, false, Liabilities.NONE, Stay.getDefaultInstance());
+        this(
+                sensor,
+                reading,
+                misses,
+                answeredOutOfService,
+                model,
+                false,
+                Liabilities.NONE,
+                LocationEpoch.getDefaultInstance());
     }
 
     /** What a backup keeps of a sensor. */
@@ -101,8 +109,8 @@ public record BackedUp(
         if (reading != null) {
             saved.getReadingBuilder().setTakenAtMs(reading.takenAtMillis());
         }
-        boolean same =
-                now.sensor().kind().equals(sensor.kind()) && Stays.isSamePlace(saved.build(), placeOf(now.sensor()));
+        boolean same = now.sensor().kind().equals(sensor.kind())
+                && LocationEpochs.isSamePlace(saved.build(), placeOf(now.sensor()));
         long knownMillis = now.stay().getSinceMs();
         long untilMillis = same || knownMillis != 0 ? Math.min(stay.getSinceMs(), restoredMillis) : restoredMillis;
         return untilMillis > knownMillis ? untilMillis : 0;
@@ -144,7 +152,7 @@ public record BackedUp(
             // With no bound, the next pushed value could not be shown to be later.
             carried.getOutOfServiceAtBuilder().setLatestMs(restoredMillis);
         }
-        carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), Stays.sinceMillis(left))));
+        carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), LocationEpochs.sinceMillis(left))));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

@@ -1,11 +1,11 @@
 package org.harbinger.index.directory;
 
 import java.util.List;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.ClosedParts;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.metadata.Topology;
 
 /**
  * Divides the ids between a forced recovery and everyone else. An id is closed while its partition of the directory, its
@@ -15,15 +15,15 @@ import org.harbinger.index.map.Topology;
 record ClosedRows(ClosedParts parts) {
     static final String RECOVERING = "a forced recovery has not finished";
 
-    ClosedRows(Topology map) {
-        this(new ClosedParts(map));
+    ClosedRows(Topology metadata) {
+        this(new ClosedParts(metadata));
     }
 
     boolean includes(Row row) {
-        Topology map = parts.map();
-        return map.isRecovering()
+        Topology metadata = parts.metadata();
+        return metadata.isRecovering()
                 && (parts.includesPartition(DirectoryCalls.partitionOf(
-                                row.getId(), map.directoryGroups().size()))
+                                row.getId(), metadata.directoryGroups().size()))
                         || (row.hasHome() && includes(row.getHome()))
                         || (row.getIntent().hasTarget()
                                 && includes(row.getIntent().getTarget())));
@@ -36,7 +36,7 @@ record ClosedRows(ClosedParts parts) {
     /** Fails in a way that is repeated if any of {@code rows} is closed, or everything is. */
     void requireOpen(List<Row> rows) {
         if (parts.isEverything() || rows.stream().anyMatch(this::includes)) {
-            throw Patience.notYet(RECOVERING);
+            throw RetryDeadline.notYet(RECOVERING);
         }
     }
 }

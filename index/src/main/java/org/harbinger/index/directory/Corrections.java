@@ -9,17 +9,17 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Verdict.Fate;
 import org.harbinger.index.directory.Verdict.Sighting;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
-import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.AskTraces;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -39,7 +39,8 @@ import org.harbinger.index.time.ServerClock;
  * <p>A sensor that changes shards is frozen first, as in a {@link Handover}. Both shards may be giving complete answers, and those
  * rely on it to list the sensor once.
  */
-record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, ServerClock clock, Patience patience) {
+record Corrections(
+        DirectoryCalls directory, ShardCalls shards, Topology held, ServerClock clock, RetryDeadline deadline) {
     static final int MOST_AT_ONCE = 5_000;
 
     /** With the largest models, a batch still fits in one command. */
@@ -74,8 +75,8 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
                 .thenCompose(copies -> submit(placed, this::ownerOf, batch -> mend(batch, copies))
                         .thenCompose(_ -> submit(stale, Stale::group, batch -> depart(batch, copies))))
                 .thenCompose(
-                        _ -> directory.finishBelowFloor(confirmed, Recoveries.versionFloor(held.epoch()), patience))
-                .thenCompose(_ -> directory.commit(Step.STEP_RELEARN, rows, patience));
+                        _ -> directory.finishBelowFloor(confirmed, Recoveries.versionFloor(held.epoch()), deadline))
+                .thenCompose(_ -> directory.commit(Step.STEP_RELEARN, rows, deadline));
     }
 
     private static List<Stale> stale(List<Verdict> verdicts, Predicate<Fate> test) {
@@ -92,7 +93,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
         return Futures.scatter(sources, Sighting::group, BATCH_ROWS, (group, batch) -> {
                     AskTraces.Builder ask = AskTraces.newBuilder();
                     batch.forEach(source -> ask.addCopies(source.trace().getId()));
-                    return patience.retry(() ->
+                    return deadline.retry(() ->
                                     shards.read(group, ShardRead.newBuilder().setTraces(ask)))
                             .thenApply(
                                     reply -> oneForEach(batch, reply.getTraces().getCopiesList()));
@@ -116,7 +117,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
                         .setLat(copy.getLat())
                         .setLon(copy.getLon());
             } else if (!sensor.hasCarried()) {
-                sensor.setCarried(Stays.leftBy(verdict.row().getTombstone()));
+                sensor.setCarried(LocationEpochs.leftBy(verdict.row().getTombstone()));
             }
             sensor.getCarriedBuilder().setLastSeq(Math.max(sensor.getCarried().getLastSeq(), seqAbove(verdict)));
             place.addRows(sensor.setId(verdict.row().getId()).setVersion(version()));
@@ -174,7 +175,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
                         ? Objects.requireNonNull(verdict.best()).version()
                         : version());
         if (verdict.fate() == Fate.REMOVED || verdict.fate() == Fate.MISSING) {
-            return row.setTombstone(Stays.leftBy(verdict.row().getTombstone())
+            return row.setTombstone(LocationEpochs.leftBy(verdict.row().getTombstone())
                             .setLedgerLost(true)
                             .setLastSeq(seqAbove(verdict))
                             .setMissingEpoch(verdict.fate() == Fate.MISSING ? held.epoch() : 0))
@@ -189,7 +190,7 @@ record Corrections(DirectoryCalls directory, ShardCalls shards, Topology held, S
                 items,
                 groupOf,
                 BATCH_ROWS,
-                (group, batch) -> patience.retry(() -> shards.submit(group, command.apply(batch)))
+                (group, batch) -> deadline.retry(() -> shards.submit(group, command.apply(batch)))
                         .thenApply(applied -> oneForEach(
                                 batch,
                                 applied.getRowsList().stream()

@@ -26,7 +26,7 @@ import org.harbinger.cluster.Versions;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.AskEstimate;
@@ -34,11 +34,11 @@ import org.harbinger.index.directory.wire.KindFence;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Tickets;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Tickets;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ public final class Directory implements Registry {
     private final Host host;
     private final Versions versions;
     private final ServerClock clock;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final ShardCalls shards;
     private final DirectoryCalls partitions;
     private final Resolver resolver;
@@ -63,7 +63,7 @@ public final class Directory implements Registry {
     private final ModelWriter models;
     private final PushWriter pushes;
     private final Reconciler reconciler;
-    private final MapWriter mapWriter;
+    private final MetadataWriter metadataWriter;
     private final BulkPacer pacer;
 
     /** Starts serving the directory's reads, and finishing the intents that others abandon. */
@@ -72,35 +72,36 @@ public final class Directory implements Registry {
             ServerClock clock,
             Rpc rpc,
             Replicas replicas,
-            MapCache map,
+            MetadataCache metadata,
             ShardCalls shards,
             BooleanSupplier queriesQueue) {
         this.host = host;
         this.pacer = new BulkPacer(host, queriesQueue);
         this.versions = rpc.versions();
         this.clock = clock;
-        this.map = map;
+        this.metadata = metadata;
         this.shards = shards;
-        this.partitions = new DirectoryCalls(rpc, replicas, map, host.background());
-        Handover handover = new Handover(partitions, shards, map, clock);
+        this.partitions = new DirectoryCalls(rpc, replicas, metadata, host.background());
+        Handover handover = new Handover(partitions, shards, metadata, clock);
         this.resolver = new Resolver(partitions, shards, handover);
-        this.mapWriter = new MapWriter(map, new Tickets(host.clock(), rpc, replicas, map));
+        this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
         this.sensors = new SensorWriter(
                 partitions,
                 resolver,
                 handover,
                 new ShareClaims(host, partitions, resolver),
-                mapWriter,
+                metadataWriter,
                 host.background());
-        this.models = new ModelWriter(resolver, sensors, shards, mapWriter);
-        this.pushes = new PushWriter(host, partitions, shards, handover, map, clock);
-        this.reconciler = new Reconciler(host, clock, partitions, shards, map);
-        new IntentSweeper(host, replicas, map, handover, new ShareSweeper(host, map, partitions, resolver)).start();
+        this.models = new ModelWriter(resolver, sensors, shards, metadataWriter);
+        this.pushes = new PushWriter(host, partitions, shards, handover, metadata, clock);
+        this.reconciler = new Reconciler(host, clock, partitions, shards, metadata);
+        new IntentSweeper(host, replicas, metadata, handover, new ShareSweeper(host, metadata, partitions, resolver))
+                .start();
     }
 
     @Override
     public CompletableFuture<List<String>> tickets(int count) {
-        return map.serve(patience -> mapWriter.tickets().issue(count, patience));
+        return metadata.serve(deadline -> metadataWriter.tickets().issue(count, deadline));
     }
 
     @Override
@@ -110,19 +111,19 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             Names.requireId("id", id);
             UnaryOperator<Sensor> checked = old -> {
                 Sensor changed = change.apply(old);
                 Refusal.require(changed.id().equals(id), "id", "cannot be changed");
-                check(changed, map.topology());
+                check(changed, metadata.topology());
                 return changed;
             };
-            // This server's map may not have the gateway or the kind yet.
-            return sensors.change(id, checked, patience)
+            // This server's metadata may not have the gateway or the kind yet.
+            return sensors.change(id, checked, deadline)
                     .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Refusal refusal
                                     && refusal.code() == Refusal.Code.INVALID
-                            ? patience.retry(map::refresh).thenCompose(_ -> sensors.change(id, checked, patience))
+                            ? deadline.retry(metadata::refresh).thenCompose(_ -> sensors.change(id, checked, deadline))
                             : CompletableFuture.failedFuture(failure));
         });
     }
@@ -139,10 +140,10 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
-        return map.serve(patience -> patience.retry(() -> CompletableFuture.completedFuture(sureMillis()))
+        return metadata.serve(deadline -> deadline.retry(() -> CompletableFuture.completedFuture(sureMillis()))
                 .thenCompose(nowMillis -> {
                     versions.require(ClusterVersion.PUSHED_READINGS);
-                    return pushes.push(readings, gateway, nowMillis, patience);
+                    return pushes.push(readings, gateway, nowMillis, deadline);
                 }));
     }
 
@@ -154,18 +155,18 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<List<Registered>> getAll(List<String> ids, boolean withModels) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             BulkRows.requireBatch(ids.size());
             ids.forEach(id -> Names.requireId("id", id));
-            return registered(ids, withModels, patience);
+            return registered(ids, withModels, deadline);
         });
     }
 
     @Override
     public CompletableFuture<SensorEstimate> estimate(String id, @Nullable Range range, @Nullable LaterTime later) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             Names.requireId("id", id);
-            return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+            return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                     .thenCompose(found -> estimate(found.getFirst(), range, later)));
         });
     }
@@ -175,7 +176,7 @@ public final class Directory implements Registry {
         if (found.sensor() == null) {
             throw Resolver.noSuchSensor(id);
         }
-        Topology topology = map.topology();
+        Topology topology = metadata.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
         AskEstimate ask = Estimates.ask(id, range, later, sureMillis());
         ShardRead.Builder read = ShardRead.newBuilder().setEstimate(ask);
@@ -185,7 +186,7 @@ public final class Directory implements Registry {
                         read)
                 .thenApply(reply -> {
                     if (!reply.hasEstimate()) {
-                        throw Patience.notYet("the sensor is moving, or its shard is being split");
+                        throw RetryDeadline.notYet("the sensor is moving, or its shard is being split");
                     }
                     return Estimates.read(ask, kind, range != null, reply.getEstimate());
                 });
@@ -193,33 +194,34 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Charges> charges(String id) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             Names.requireId("id", id);
-            return resolver.resolve(List.of(id), false, patience)
+            return resolver.resolve(List.of(id), false, deadline)
                     .thenApply(found -> Registrations.charges(found.getFirst().carried()));
         });
     }
 
     @Override
     public CompletableFuture<Boolean> delete(String id) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             Names.requireId("id", id);
-            return sensors.remove(id, patience);
+            return sensors.remove(id, deadline);
         });
     }
 
     @Override
     public CompletableFuture<Page> list(Share share, @Nullable String cursor, int limit, boolean withModels) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             Refusal.require(limit >= 1 && limit <= MAX_BATCH, "limit", "must be from 1 to " + MAX_BATCH);
-            ListCursor at = ListCursor.parse(cursor, share, map.topology());
-            if (at.partition() >= map.topology().directoryGroups().size()) {
+            ListCursor at = ListCursor.parse(cursor, share, metadata.topology());
+            if (at.partition() >= metadata.topology().directoryGroups().size()) {
                 return CompletableFuture.completedFuture(new Page(List.of(), null));
             }
-            return patience.retry(() -> partitions.page(at.partition(), at.row(), limit))
+            return deadline.retry(() -> partitions.page(at.partition(), at.row(), limit))
                     .thenCompose(rows -> registered(
-                                    rows.stream().map(Row::getId).toList(), withModels, patience)
-                            .thenApply(found -> new Page(found, at.next(rows.size(), limit, share, map.topology()))));
+                                    rows.stream().map(Row::getId).toList(), withModels, deadline)
+                            .thenApply(
+                                    found -> new Page(found, at.next(rows.size(), limit, share, metadata.topology()))));
         });
     }
 
@@ -235,15 +237,15 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Void> putKindModel(String kind, ByteString model) {
-        return map.serve(patience -> {
+        return metadata.serve(deadline -> {
             requireSize(model, MAX_KIND_MODEL_BYTES);
-            return models.putShared(kind, model, patience);
+            return models.putShared(kind, model, deadline);
         });
     }
 
     @Override
     public CompletableFuture<ByteString> kindModel(String kind) {
-        return map.serve(patience -> patience.retry(() -> map.refresh()
+        return metadata.serve(deadline -> deadline.retry(() -> metadata.refresh()
                         .thenCompose(topology -> shards.read(
                                 topology.shardAt(topology.requireKind(kind).name(), 0)
                                         .group(),
@@ -253,7 +255,7 @@ public final class Directory implements Registry {
 
     /** See {@link org.harbinger.index.admin.Admin#restoreSensors}. */
     public CompletableFuture<BulkResult> restore(List<BackedUp> rows) {
-        return map.serve(patience -> patience.retry(map::refresh)
+        return metadata.serve(deadline -> deadline.retry(metadata::refresh)
                 .thenComposeAsync(
                         topology -> {
                             if (!topology.cluster().getRestoring()
@@ -267,15 +269,15 @@ public final class Directory implements Registry {
                                                     .map(row -> row.asOf(kindOf(row, topology)))
                                                     .toList(),
                                             sliceRows(),
-                                            slice -> restore(slice, topology, patience))
+                                            slice -> restore(slice, topology, deadline))
                                     .thenApply(saved -> bulk.result(saved));
                         },
                         host.background()));
     }
 
     /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
-    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, Topology topology, Patience patience) {
-        return sensors.restore(rows, topology.cluster().getSeqFloor(), patience).thenCompose(saved -> {
+    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, Topology topology, RetryDeadline deadline) {
+        return sensors.restore(rows, topology.cluster().getSeqFloor(), deadline).thenCompose(saved -> {
             Map<String, BackedUp> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
                 if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
@@ -283,7 +285,7 @@ public final class Directory implements Registry {
                     present.put(rows.get(i).sensor().id(), rows.get(i));
                 }
             }
-            return unlearnt(List.copyOf(present.keySet()), topology, patience)
+            return unlearnt(List.copyOf(present.keySet()), topology, deadline)
                     .thenCompose(found -> models.put(
                             found.stream()
                                     .flatMap(now -> Stream.ofNullable(present.get(now.id()))
@@ -291,21 +293,21 @@ public final class Directory implements Registry {
                                     .map(row ->
                                             new ModelUpload(row.sensor().id(), row.modelAlone(kindOf(row, topology))))
                                     .toList(),
-                            patience))
+                            deadline))
                     .thenApply(_ -> saved);
         });
     }
 
     /** Those with no reading and no upload. A blank model counts as none, since an earlier backup may have brought it. */
-    private CompletableFuture<List<Sensor>> unlearnt(List<String> ids, Topology topology, Patience patience) {
-        return registered(ids, false, patience)
+    private CompletableFuture<List<Sensor>> unlearnt(List<String> ids, Topology topology, RetryDeadline deadline) {
+        return registered(ids, false, deadline)
                 .thenCompose(found -> registered(
                         found.stream()
                                 .filter(now -> now.reading() == null)
                                 .map(now -> now.sensor().id())
                                 .toList(),
                         true,
-                        patience))
+                        deadline))
                 .thenApply(unread -> unread.stream()
                         .filter(now -> now.reading() == null
                                 && (now.modelVersion() == 0 || isBlank(now.sensor(), now.model(), topology)))
@@ -318,40 +320,44 @@ public final class Directory implements Registry {
         return model.isEmpty() || (kind != null && Habits.isBlank(kind, model.toByteArray()));
     }
 
-    /** Keeps writers with an older map from adding sensors to a kind, and says whether it has none. */
-    public CompletableFuture<Boolean> fence(String kind, long mapVersion, Patience patience) {
+    /** Keeps writers with older metadata from adding sensors to a kind, and says whether it has none. */
+    public CompletableFuture<Boolean> fence(String kind, long metadataVersion, RetryDeadline deadline) {
         return partitions.fence(
-                KindFence.newBuilder().setKind(kind).setMapVersion(mapVersion).build(), patience);
+                KindFence.newBuilder()
+                        .setKind(kind)
+                        .setMetadataVersion(metadataVersion)
+                        .build(),
+                deadline);
     }
 
-    /** Turns away every write that goes by an older map, and says whether none under way names the gateway. */
-    public CompletableFuture<Boolean> fenceGateway(String gateway, long mapVersion, Patience patience) {
+    /** Turns away every write that goes by older metadata, and says whether none under way names the gateway. */
+    public CompletableFuture<Boolean> fenceGateway(String gateway, long metadataVersion, RetryDeadline deadline) {
         return partitions.fence(
                 KindFence.newBuilder()
                         .setGateway(gateway)
-                        .setMapVersion(mapVersion)
+                        .setMetadataVersion(metadataVersion)
                         .build(),
-                patience);
+                deadline);
     }
 
-    /** Turns away every write that goes by an older map. Its writer tries again by a newer one. */
-    public CompletableFuture<Void> fenceAll(long mapVersion, Patience patience) {
-        return Futures.discard(fenceGateway("", mapVersion, patience));
+    /** Turns away every write that goes by older metadata. Its writer tries again by a newer one. */
+    public CompletableFuture<Void> fenceAll(long metadataVersion, RetryDeadline deadline) {
+        return Futures.discard(fenceGateway("", metadataVersion, deadline));
     }
 
-    /** The same for the map of a forced recovery. No change from before that is finished any more. */
-    public CompletableFuture<Boolean> fenceForRecovery(Topology held, Patience patience) {
+    /** The same for the metadata of a forced recovery. No change from before that is finished any more. */
+    public CompletableFuture<Boolean> fenceForRecovery(Topology held, RetryDeadline deadline) {
         return partitions.fence(
                 KindFence.newBuilder()
-                        .setMapVersion(held.version())
+                        .setMetadataVersion(held.version())
                         .setVersionFloor(Recoveries.versionFloor(held.epoch()))
                         .build(),
-                patience);
+                deadline);
     }
 
-    /** Stamps writes to the map as this stamps those to sensors. */
-    public MapWriter mapWriter() {
-        return mapWriter;
+    /** Stamps writes to the metadata as this stamps those to sensors. */
+    public MetadataWriter metadataWriter() {
+        return metadataWriter;
     }
 
     /** For forced recoveries and restores. */
@@ -361,14 +367,14 @@ public final class Directory implements Registry {
 
     private <R> CompletableFuture<R> withSensors(
             List<? extends SensorWrite> rows,
-            BiFunction<List<SensorWrite>, Patience, CompletableFuture<List<Outcome>>> write,
+            BiFunction<List<SensorWrite>, RetryDeadline, CompletableFuture<List<Outcome>>> write,
             BiFunction<BulkRows<SensorWrite>, List<Outcome>, R> report) {
-        return map.serve(patience -> topologyFor(rows, patience)
+        return metadata.serve(deadline -> topologyFor(rows, deadline)
                 .thenComposeAsync(
                         topology -> {
                             BulkRows<SensorWrite> bulk =
                                     new BulkRows<>(rows, SensorWrite::id, sensor -> check(sensor, topology));
-                            return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, patience))
+                            return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> write.apply(slice, deadline))
                                     .thenApply(saved -> report.apply(bulk, saved));
                         },
                         host.background()));
@@ -376,14 +382,14 @@ public final class Directory implements Registry {
 
     private <R> CompletableFuture<R> withModels(
             List<ModelUpload> uploads, BiFunction<BulkRows<ModelUpload>, List<Outcome>, R> report) {
-        return map.serve(patience -> patience.retry(() -> CompletableFuture.completedFuture(sureMillis()))
+        return metadata.serve(deadline -> deadline.retry(() -> CompletableFuture.completedFuture(sureMillis()))
                 .thenCompose(nowMillis -> {
                     BulkRows<ModelUpload> bulk = new BulkRows<>(uploads, ModelUpload::id, upload -> {
                         Names.requireId("id", upload.id());
                         requireSize(upload.model(), MAX_MODEL_BYTES);
                         Forecaster.validateModelDate(upload.model().toByteArray(), nowMillis);
                     });
-                    return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, patience))
+                    return pacer.inSlices(bulk.accepted(), sliceRows(), slice -> models.put(slice, deadline))
                             .thenApply(done -> report.apply(bulk, done));
                 }));
     }
@@ -395,7 +401,7 @@ public final class Directory implements Registry {
 
     private long sureMillis() {
         if (!clock.givesAges()) {
-            throw Patience.notYet("this server's clock has leapt, and no other has told it the time");
+            throw RetryDeadline.notYet("this server's clock has leapt, and no other has told it the time");
         }
         return clock.wallMillis();
     }
@@ -403,27 +409,28 @@ public final class Directory implements Registry {
     /** A call's rows go a slice at a time, since queries wait behind whatever a loop has yet to apply. */
     private int sliceRows() {
         return SLICE_ROWS_PER_SERVER
-                * Math.max(Replicas.SMALLEST_SIZE, map.topology().servers().size());
+                * Math.max(Replicas.SMALLEST_SIZE, metadata.topology().servers().size());
     }
 
-    private CompletableFuture<List<Registered>> registered(List<String> ids, boolean withModels, Patience patience) {
-        return resolver.resolve(ids, withModels, patience)
+    private CompletableFuture<List<Registered>> registered(
+            List<String> ids, boolean withModels, RetryDeadline deadline) {
+        return resolver.resolve(ids, withModels, deadline)
                 .thenApply(found -> found.stream()
                         .map(Found::sensor)
                         .filter(Objects::nonNull)
                         .toList());
     }
 
-    /** The cached map, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */
-    private CompletableFuture<Topology> topologyFor(List<? extends SensorWrite> rows, Patience patience) {
-        Topology cached = map.topology();
+    /** The cached metadata, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */
+    private CompletableFuture<Topology> topologyFor(List<? extends SensorWrite> rows, RetryDeadline deadline) {
+        Topology cached = metadata.topology();
         return rows.stream()
                         .allMatch(row -> cached.kind(row.kind()) != null
                                 && !cached.cluster().containsClosedKinds(row.kind())
                                 && (row.gateway().isEmpty() || cached.gateway(row.gateway()) != null)
                                 && !cached.cluster().containsClosedGateways(row.gateway()))
                 ? CompletableFuture.completedFuture(cached)
-                : patience.retry(map::refresh);
+                : deadline.retry(metadata::refresh);
     }
 
     private void check(SensorWrite sensor, Topology topology) {

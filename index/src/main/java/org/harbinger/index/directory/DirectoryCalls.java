@@ -12,7 +12,7 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.GroupReads;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.wire.DirectoryCommand;
 import org.harbinger.index.directory.wire.DirectoryRead;
@@ -24,11 +24,11 @@ import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.directory.wire.ShareResult;
 import org.harbinger.index.directory.wire.ShareVerdict;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.runtime.Checksum;
 
 /** Reads and changes directory rows in batches, whichever partitions they are in. Results arrive in the background. */
@@ -39,13 +39,13 @@ final class DirectoryCalls {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private final Replicas replicas;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final Executor background;
     private final GroupReads<Rows> reads;
 
-    DirectoryCalls(Rpc rpc, Replicas replicas, MapCache map, Executor background) {
+    DirectoryCalls(Rpc rpc, Replicas replicas, MetadataCache metadata, Executor background) {
         this.replicas = replicas;
-        this.map = map;
+        this.metadata = metadata;
         this.background = background;
         this.reads = new GroupReads<>(
                 rpc,
@@ -57,11 +57,11 @@ final class DirectoryCalls {
     }
 
     /** The current row of each id. */
-    CompletableFuture<List<Row>> rows(List<String> ids, Patience patience) {
+    CompletableFuture<List<Row>> rows(List<String> ids, RetryDeadline deadline) {
         return scatter(
                 ids,
                 id -> id,
-                patience,
+                deadline,
                 (partition, batch) -> read(
                         partition, DirectoryRead.newBuilder().addAllIds(batch).build()));
     }
@@ -74,69 +74,70 @@ final class DirectoryCalls {
     }
 
     /** Commits {@code step} for each row, and says for which it took effect. */
-    CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, Patience patience) {
-        return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, patience);
+    CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, RetryDeadline deadline) {
+        return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, deadline);
     }
 
     /** Records a write on each row, with the row's intent if it has one. That map allowed it. */
-    CompletableFuture<List<Boolean>> intend(List<Row> rows, WriteStamp stamp, Topology seen, Patience patience) {
+    CompletableFuture<List<Boolean>> intend(List<Row> rows, WriteStamp stamp, Topology seen, RetryDeadline deadline) {
         DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_INTEND);
         return commit(
                 command.setStamp(stamp)
-                        .setMapVersion(seen.version())
+                        .setMetadataVersion(seen.version())
                         .setVersionFloor(Recoveries.versionFloor(seen.epoch()))
                         .build(),
                 rows,
-                patience);
+                deadline);
     }
 
-    /** Commits {@code step} for each share, in its device's partition. Each try states the epoch of the map by which it found that. */
-    CompletableFuture<List<ShareVerdict>> commitShares(ShareCommand.Step step, List<Share> shares, Patience patience) {
+    /** Commits {@code step} for each share, in its device's partition. Each try states the epoch of the metadata by which it found that. */
+    CompletableFuture<List<ShareVerdict>> commitShares(
+            ShareCommand.Step step, List<Share> shares, RetryDeadline deadline) {
         return scatter(
                 shares,
                 Share::getDevice,
-                patience,
+                deadline,
                 (partition, batch) -> submit(
                         partition,
                         ShareCommand.newBuilder()
                                 .setStep(step)
-                                .setEpoch(map.topology().epoch())
+                                .setEpoch(metadata.topology().epoch())
                                 .addAllShares(batch)
                                 .build()));
     }
 
-    CompletableFuture<?> commitEverywhere(ShareCommand command, Patience patience) {
+    CompletableFuture<?> commitEverywhere(ShareCommand command, RetryDeadline deadline) {
         return Futures.gather(
-                map.topology().directoryGroups(),
-                group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)));
+                metadata.topology().directoryGroups(),
+                group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)));
     }
 
     /** Moves those of these intents that are still open past a forced recovery's version floor. */
-    CompletableFuture<List<Boolean>> leap(List<Row> rows, long versionFloor, Patience patience) {
+    CompletableFuture<List<Boolean>> leap(List<Row> rows, long versionFloor, RetryDeadline deadline) {
         DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_LEAP);
-        return commit(command.setVersionFloor(versionFloor).build(), rows, patience);
+        return commit(command.setVersionFloor(versionFloor).build(), rows, deadline);
     }
 
     /** Finishes intents from before a forced recovery, as only the run that set the version floor may. */
-    CompletableFuture<List<Boolean>> finishBelowFloor(List<Row> rows, long versionFloor, Patience patience) {
+    CompletableFuture<List<Boolean>> finishBelowFloor(List<Row> rows, long versionFloor, RetryDeadline deadline) {
         DirectoryCommand.Builder command = DirectoryCommand.newBuilder().setStep(DirectoryCommand.Step.STEP_FINISH);
-        return commit(command.setVersionFloor(versionFloor).build(), rows, patience);
+        return commit(command.setVersionFloor(versionFloor).build(), rows, deadline);
     }
 
     /** Raises a fence in every partition, and says whether what it names is unused in all. */
-    CompletableFuture<Boolean> fence(KindFence fence, Patience patience) {
+    CompletableFuture<Boolean> fence(KindFence fence, RetryDeadline deadline) {
         DirectoryCommand command = DirectoryMachine.fenceCommand(fence);
         return Futures.gather(
-                        map.topology().directoryGroups(),
-                        group -> patience.retry(() -> submit(group.getDirectoryPartition(), command)))
+                        metadata.topology().directoryGroups(),
+                        group -> deadline.retry(() -> submit(group.getDirectoryPartition(), command)))
                 .thenApply(unused -> !unused.contains(false));
     }
 
-    private CompletableFuture<List<Boolean>> commit(DirectoryCommand step, List<Row> rows, Patience patience) {
+    private CompletableFuture<List<Boolean>> commit(DirectoryCommand step, List<Row> rows, RetryDeadline deadline) {
         return scatter(
                 rows,
                 Row::getId,
-                patience,
+                deadline,
                 (partition, batch) -> Batches.send(
                         batch,
                         part -> step.toBuilder().addAllRows(part).build(),
@@ -169,20 +170,20 @@ final class DirectoryCalls {
     private <T, R> CompletableFuture<List<R>> scatter(
             List<T> items,
             Function<T, String> idOf,
-            Patience patience,
+            RetryDeadline deadline,
             BiFunction<Integer, List<T>, CompletableFuture<List<R>>> call) {
-        int partitions = map.topology().directoryGroups().size();
+        int partitions = metadata.topology().directoryGroups().size();
         return Futures.scatter(
                 items,
                 item -> partitionOf(idOf.apply(item), partitions),
                 BATCH_ROWS,
-                (partition, batch) -> patience.retry(() -> call.apply(partition.intValue(), batch)));
+                (partition, batch) -> deadline.retry(() -> call.apply(partition.intValue(), batch)));
     }
 
     private GroupEntry groupOf(int partition) {
-        GroupEntry group = map.topology().directoryGroups().get(partition);
+        GroupEntry group = metadata.topology().directoryGroups().get(partition);
         if (!group.getCreated()) {
-            throw Patience.notYet("the directory is still being set up");
+            throw RetryDeadline.notYet("the directory is still being set up");
         }
         return group;
     }

@@ -47,9 +47,11 @@ public final class DirectoryMachine implements StateMachine {
         return heapBytes;
     }
 
-    /** The command that turns away every write that goes by an older map. */
-    public static ByteString fenceOfAll(long mapVersion) {
-        return fenceCommand(KindFence.newBuilder().setMapVersion(mapVersion).build())
+    /** The command that turns away every write that goes by older metadata. */
+    public static ByteString fenceOfAll(long metadataVersion) {
+        return fenceCommand(KindFence.newBuilder()
+                        .setMetadataVersion(metadataVersion)
+                        .build())
                 .toByteString();
     }
 
@@ -75,7 +77,8 @@ public final class DirectoryMachine implements StateMachine {
             Row row = rowOf(asked.getId());
             result.addApplied(
                     switch (command.getStep()) {
-                        case STEP_INTEND -> !isFenced(asked, command.getMapVersion()) && intend(row, asked, command);
+                        case STEP_INTEND ->
+                            !isFenced(asked, command.getMetadataVersion()) && intend(row, asked, command);
                         case STEP_FENCE -> fence(asked.getFence());
                         case STEP_KEEP -> keep(row, asked);
                         case STEP_FINISH -> finish(row, asked, command.getVersionFloor());
@@ -173,16 +176,17 @@ public final class DirectoryMachine implements StateMachine {
         fences.merge(
                 fence.getKind(),
                 fence,
-                (old, _) -> (old.getMapVersion() > fence.getMapVersion() ? old : fence)
+                (old, _) -> (old.getMetadataVersion() > fence.getMetadataVersion() ? old : fence)
                         .toBuilder()
                                 .setVersionFloor(Math.max(old.getVersionFloor(), fence.getVersionFloor()))
                                 .build());
         return fence.getKind().equals(EVERY_KIND) ? !table.awaits(fence.getGateway()) : !table.uses(fence.getKind());
     }
 
-    private boolean isFenced(Row asked, long mapVersion) {
-        return mapVersion < fenceOf(EVERY_KIND).getMapVersion()
-                || mapVersion < fenceOf(asked.getIntent().getTarget().getKind()).getMapVersion();
+    private boolean isFenced(Row asked, long metadataVersion) {
+        return metadataVersion < fenceOf(EVERY_KIND).getMetadataVersion()
+                || metadataVersion
+                        < fenceOf(asked.getIntent().getTarget().getKind()).getMetadataVersion();
     }
 
     private KindFence fenceOf(String kind) {

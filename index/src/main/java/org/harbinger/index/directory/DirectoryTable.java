@@ -17,7 +17,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.index.shard.wire.Carried;
 
 /**

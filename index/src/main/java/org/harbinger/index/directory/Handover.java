@@ -13,15 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
-import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -55,13 +55,13 @@ final class Handover {
 
     private final DirectoryCalls directory;
     private final ShardCalls shards;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final ServerClock clock;
 
-    Handover(DirectoryCalls directory, ShardCalls shards, MapCache map, ServerClock clock) {
+    Handover(DirectoryCalls directory, ShardCalls shards, MetadataCache metadata, ServerClock clock) {
         this.directory = directory;
         this.shards = shards;
-        this.map = map;
+        this.metadata = metadata;
         this.clock = clock;
     }
 
@@ -69,80 +69,81 @@ final class Handover {
      * Finishes the intents of those {@code rows} that have one. If a forced recovery has closed any of the rows, it fails in a
      * way that is repeated, and so makes their callers wait.
      */
-    CompletableFuture<Void> finish(List<Row> rows, Patience patience) {
-        Topology topology = map.topology();
+    CompletableFuture<Void> finish(List<Row> rows, RetryDeadline deadline) {
+        Topology topology = metadata.topology();
         new ClosedRows(topology).requireOpen(rows);
         long floor = Recoveries.versionFloor(topology.epoch());
         List<Row> open = rows.stream().filter(Row::hasIntent).toList();
         List<Row> outdated = open.stream().filter(row -> row.getEpoch() < floor).toList();
         return outdated.isEmpty()
-                ? finish(open, topology.epoch(), _ -> false, patience)
-                : directory.leap(outdated, floor, patience).thenCompose(_ -> finishAsTheyAreNow(open, patience));
+                ? finish(open, topology.epoch(), _ -> false, deadline)
+                : directory.leap(outdated, floor, deadline).thenCompose(_ -> finishAsTheyAreNow(open, deadline));
     }
 
-    /** The same, with a look at the directory less, for one who had the map {@code before} the intents were recorded. */
-    CompletableFuture<Void> finish(List<Row> rows, Topology before, Patience patience) {
-        return finish(rows, before.epoch(), group -> before.group(group) != null, patience);
+    /** The same, with a look at the directory less, for one who had the metadata {@code before} the intents were recorded. */
+    CompletableFuture<Void> finish(List<Row> rows, Topology before, RetryDeadline deadline) {
+        return finish(rows, before.epoch(), group -> before.group(group) != null, deadline);
     }
 
-    private CompletableFuture<Void> finishAsTheyAreNow(List<Row> rows, Patience patience) {
+    private CompletableFuture<Void> finishAsTheyAreNow(List<Row> rows, RetryDeadline deadline) {
         return directory
-                .rows(rows.stream().map(Row::getId).toList(), patience)
-                .thenCompose(now -> finish(now, patience));
+                .rows(rows.stream().map(Row::getId).toList(), deadline)
+                .thenCompose(now -> finish(now, deadline));
     }
 
-    private CompletableFuture<Void> finish(List<Row> rows, long epoch, LongPredicate olderGroups, Patience patience) {
+    private CompletableFuture<Void> finish(
+            List<Row> rows, long epoch, LongPredicate olderGroups, RetryDeadline deadline) {
         requireNoRecovery(epoch);
         List<Row> arriving =
                 rows.stream().filter(row -> row.getIntent().hasTarget()).toList();
         List<Row> removed = rows.stream()
                 .filter(row -> leavesHome(row) && !row.getIntent().hasTarget())
                 .toList();
-        return freeze(rows.stream().filter(Handover::leavesHome).toList(), patience)
-                .thenCompose(carried -> place(arriving, carried, olderGroups, patience)
-                        .thenCombine(keep(removed, carried, patience), (overtaken, _) -> overtaken))
+        return freeze(rows.stream().filter(Handover::leavesHome).toList(), deadline)
+                .thenCompose(carried -> place(arriving, carried, olderGroups, deadline)
+                        .thenCombine(keep(removed, carried, deadline), (overtaken, _) -> overtaken))
                 .thenCompose(overtaken -> {
                     requireNoRecovery(epoch);
                     return complete(
                                     rows.stream()
                                             .filter(row -> !overtaken.containsKey(row))
                                             .toList(),
-                                    patience)
-                            .thenCompose(_ -> overtaken.isEmpty() ? Futures.done() : renumber(overtaken, patience));
+                                    deadline)
+                            .thenCompose(_ -> overtaken.isEmpty() ? Futures.done() : renumber(overtaken, deadline));
                 })
                 .thenRun(() -> requireNoRecovery(epoch));
     }
 
-    private CompletableFuture<?> complete(List<Row> rows, Patience patience) {
+    private CompletableFuture<?> complete(List<Row> rows, RetryDeadline deadline) {
         return write(
                         rows.stream().filter(Handover::leavesHome).toList(),
                         Row::getHome,
                         batch -> Command.newBuilder()
                                 .setDepart(Depart.newBuilder().addAllRows(leavers(batch))),
-                        patience)
+                        deadline)
                 .thenCompose(_ -> directory.commit(
                         Step.STEP_FINISH,
                         rows.stream().map(row -> nameOf(row).build()).toList(),
-                        patience));
+                        deadline));
     }
 
     /**
      * A shard that did not place a row has seen a later version. Usually the intent was finished by others, and this does
      * nothing. If it is still open, the directory lost versions in the recovery of an older release, and now gets past them.
      */
-    private CompletableFuture<Void> renumber(Map<Row, Long> overtaken, Patience patience) {
+    private CompletableFuture<Void> renumber(Map<Row, Long> overtaken, RetryDeadline deadline) {
         List<Row> raised = new ArrayList<>();
         overtaken.forEach((row, version) -> raised.add(
                 row.toBuilder().setEpoch(Math.max(version, row.getEpoch() + 2)).build()));
         return directory
-                .commit(Step.STEP_RELEARN, raised, patience)
-                .thenCompose(_ -> finishAsTheyAreNow(raised, patience));
+                .commit(Step.STEP_RELEARN, raised, deadline)
+                .thenCompose(_ -> finishAsTheyAreNow(raised, deadline));
     }
 
     /** A recovery may decide by itself what becomes of a change that it meets, so the writer must look again. */
     private void requireNoRecovery(long sinceEpoch) {
-        if (map.topology().epoch() != sinceEpoch) {
-            throw Patience.notYet(RECOVERING);
+        if (metadata.topology().epoch() != sinceEpoch) {
+            throw RetryDeadline.notYet(RECOVERING);
         }
     }
 
@@ -150,24 +151,24 @@ final class Handover {
             List<Row> rows,
             Function<Row, Home> homeOf,
             Function<List<Row>, Command.Builder> command,
-            Patience patience) {
-        return shards.write(rows, homeOf, command, patience).thenApply(Handover::noneOutdated);
+            RetryDeadline deadline) {
+        return shards.write(rows, homeOf, command, deadline).thenApply(Handover::noneOutdated);
     }
 
     private static List<RowResult> noneOutdated(List<RowResult> results) {
         if (results.stream().anyMatch(result -> result.getStatus() == RowStatus.ROW_STATUS_OUTDATED)) {
-            throw Patience.notYet(RECOVERING);
+            throw RetryDeadline.notYet(RECOVERING);
         }
         return results;
     }
 
-    private CompletableFuture<Map<String, Carried>> freeze(List<Row> rows, Patience patience) {
+    private CompletableFuture<Map<String, Carried>> freeze(List<Row> rows, RetryDeadline deadline) {
         return write(
                         rows,
                         Row::getHome,
                         batch -> Command.newBuilder()
                                 .setFreeze(Freeze.newBuilder().addAllRows(leavers(batch))),
-                        patience)
+                        deadline)
                 .thenApply(results -> {
                     Map<String, Carried> carried = new HashMap<>();
                     for (int i = 0; i < rows.size(); i++) {
@@ -181,8 +182,8 @@ final class Handover {
 
     /** Gives the rows that were not placed, each with the version that was in its way. */
     private CompletableFuture<Map<Row, Long>> place(
-            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, Patience patience) {
-        return patience.untilAll(rows, ShardCalls.SPLITTING, open -> tryPlace(open, carried, olderGroups, patience))
+            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, RetryDeadline deadline) {
+        return deadline.untilAll(rows, ShardCalls.SPLITTING, open -> tryPlace(open, carried, olderGroups, deadline))
                 .thenApply(Handover::noneOutdated)
                 .thenApply(results -> {
                     Map<Row, Long> overtaken = new LinkedHashMap<>();
@@ -200,13 +201,13 @@ final class Handover {
      * only to a group that was there while its intent was still open, and the kind therefore in use.
      */
     private CompletableFuture<List<Optional<RowResult>>> tryPlace(
-            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, Patience patience) {
-        Topology topology = map.topology();
+            List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, RetryDeadline deadline) {
+        Topology topology = metadata.topology();
         List<Row> doubted = rows.stream()
                 .filter(row ->
                         !olderGroups.test(ShardCalls.ownerOf(row.getIntent().getTarget(), topology)))
                 .toList();
-        return closedAmong(doubted, patience)
+        return closedAmong(doubted, deadline)
                 .thenCompose(closed -> shards.tryWrite(
                                 topology,
                                 rows.stream()
@@ -227,8 +228,8 @@ final class Handover {
     }
 
     /** The result for each row whose intent is no longer open. Unless others have carried it out, its writer must look again. */
-    private CompletableFuture<Map<Row, RowResult>> closedAmong(List<Row> rows, Patience patience) {
-        return directory.rows(rows.stream().map(Row::getId).toList(), patience).thenApply(current -> {
+    private CompletableFuture<Map<Row, RowResult>> closedAmong(List<Row> rows, RetryDeadline deadline) {
+        return directory.rows(rows.stream().map(Row::getId).toList(), deadline).thenApply(current -> {
             Map<Row, RowResult> closed = new HashMap<>();
             for (int i = 0; i < rows.size(); i++) {
                 Row row = rows.get(i);
@@ -244,11 +245,12 @@ final class Handover {
         });
     }
 
-    private CompletableFuture<List<Boolean>> keep(List<Row> rows, Map<String, Carried> carried, Patience patience) {
+    private CompletableFuture<List<Boolean>> keep(
+            List<Row> rows, Map<String, Carried> carried, RetryDeadline deadline) {
         List<Row> tombstones = rows.stream()
                 .map(row -> {
                     Carried left = carried.getOrDefault(row.getId(), unknownPast());
-                    Carried.Builder tombstone = Stays.leftBy(left)
+                    Carried.Builder tombstone = LocationEpochs.leftBy(left)
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
                             .setLedgerLost(left.getLedgerLost()
@@ -269,7 +271,7 @@ final class Handover {
                     return nameOf(row).setTombstone(tombstone).build();
                 })
                 .toList();
-        return directory.commit(Step.STEP_KEEP, tombstones, patience);
+        return directory.commit(Step.STEP_KEEP, tombstones, deadline);
     }
 
     private Registration registration(Row row, @Nullable Carried frozen) {
@@ -300,7 +302,7 @@ final class Handover {
         if (!carried.hasPlace()) {
             carried.setKind(row.getIntent().getTarget().getKind());
         }
-        Topology topology = map.topology();
+        Topology topology = metadata.topology();
         long recoveredMillis = topology.epoch() == 0 ? 0 : Recoveries.startMillis(topology.epoch());
         long untilMillis =
                 Math.max(recoveredMillis, topology.cluster().getRepairs().getRestoredAtMs());
@@ -311,12 +313,12 @@ final class Handover {
     private boolean hasPast(Row row) {
         return row.hasHome()
                 || row.hasTombstone()
-                || row.getEpoch() != Recoveries.versionFloor(map.topology().epoch())
+                || row.getEpoch() != Recoveries.versionFloor(metadata.topology().epoch())
                 || seqFloor() > 0;
     }
 
     private long seqFloor() {
-        return map.topology().cluster().getSeqFloor();
+        return metadata.topology().cluster().getSeqFloor();
     }
 
     private static boolean leavesHome(Row row) {

@@ -7,8 +7,8 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.directory.wire.Home;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /** The room that a write needs in the servers' heaps. */

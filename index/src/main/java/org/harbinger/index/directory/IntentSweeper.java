@@ -10,10 +10,10 @@ import java.util.stream.Collectors;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,15 +38,15 @@ final class IntentSweeper {
 
     private final Host host;
     private final Replicas replicas;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final Handover handover;
     private final ShareSweeper shares;
 
-    IntentSweeper(Host host, Replicas replicas, MapCache map, Handover handover, ShareSweeper shares) {
+    IntentSweeper(Host host, Replicas replicas, MetadataCache metadata, Handover handover, ShareSweeper shares) {
         this.shares = shares;
         this.host = host;
         this.replicas = replicas;
-        this.map = map;
+        this.metadata = metadata;
         this.handover = handover;
     }
 
@@ -72,7 +72,7 @@ final class IntentSweeper {
 
     /** A batch ends only when all its shards have taken it, so each route has its own: a stuck shard holds up no other. */
     private CompletableFuture<Set<Row>> finish(List<Row> unfinished, Set<Row> seenBefore) {
-        Topology topology = map.topology();
+        Topology topology = metadata.topology();
         Map<Route, List<Row>> abandoned = unfinished.stream()
                 .filter(seenBefore::contains)
                 .collect(
@@ -87,7 +87,7 @@ final class IntentSweeper {
 
     private CompletableFuture<Void> finishSome(List<Row> rows) {
         List<Row> batch = rows.subList(0, Math.min(rows.size(), Registry.MAX_BATCH));
-        return Futures.attempt(() -> handover.finish(batch, new Patience(host, PERIOD_NANOS)));
+        return Futures.attempt(() -> handover.finish(batch, new RetryDeadline(host, PERIOD_NANOS)));
     }
 
     private static void warn(Throwable failure) {

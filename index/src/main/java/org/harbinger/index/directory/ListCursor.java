@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /** A place in the listing of all sensors. Its text names the partition's group, whose row numbers hold for one epoch of one cluster. */

@@ -12,17 +12,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Home;
-import org.harbinger.index.map.ClosedParts;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.ModelUpload;
@@ -42,32 +42,32 @@ final class ModelWriter {
     private final Resolver resolver;
     private final SensorWriter sensors;
     private final ShardCalls shards;
-    private final MapWriter writer;
+    private final MetadataWriter writer;
 
     private record Addressed(Home home, ModelUpload upload) {}
 
-    ModelWriter(Resolver resolver, SensorWriter sensors, ShardCalls shards, MapWriter writer) {
+    ModelWriter(Resolver resolver, SensorWriter sensors, ShardCalls shards, MetadataWriter writer) {
         this.resolver = resolver;
         this.sensors = sensors;
         this.shards = shards;
         this.writer = writer;
     }
 
-    CompletableFuture<List<Outcome>> put(List<Registry.ModelUpload> uploads, Patience patience) {
-        writer.tickets().prepare(patience);
+    CompletableFuture<List<Outcome>> put(List<Registry.ModelUpload> uploads, RetryDeadline deadline) {
+        writer.tickets().prepare(deadline);
         Set<String> sent = new HashSet<>();
-        return patience.untilAll(
+        return deadline.untilAll(
                 uploads,
                 UNSETTLED,
                 open -> resolver.resolve(
-                                open.stream().map(Registry.ModelUpload::id).toList(), false, patience)
-                        .thenCompose(found -> tryAll(open, found, sent, patience)));
+                                open.stream().map(Registry.ModelUpload::id).toList(), false, deadline)
+                        .thenCompose(found -> tryAll(open, found, sent, deadline)));
     }
 
     /** {@code sent} collects the ids whose uploads have left for their shards. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(
-            List<Registry.ModelUpload> uploads, List<Found> found, Set<String> sent, Patience patience) {
-        return sensors.stamp(found.stream().filter(one -> one.sensor() != null).toList(), patience)
+            List<Registry.ModelUpload> uploads, List<Found> found, Set<String> sent, RetryDeadline deadline) {
+        return sensors.stamp(found.stream().filter(one -> one.sensor() != null).toList(), deadline)
                 .thenCompose(stamps -> {
                     List<Optional<Outcome>> stamped = stamped(found, stamps.iterator(), sent);
                     List<Addressed> addressed = address(uploads, found, stamped);
@@ -99,14 +99,14 @@ final class ModelWriter {
     }
 
     /**
-     * The upload's version is one above that of the map on which its write was conditional. The next upload must see
+     * The upload's version is one above that of the metadata on which its write was conditional. The next upload must see
      * that write, so it gets a higher one.
      */
-    CompletableFuture<Void> putShared(String kind, ByteString model, Patience patience) {
+    CompletableFuture<Void> putShared(String kind, ByteString model, RetryDeadline deadline) {
         AtomicReference<Topology> basis = new AtomicReference<>();
-        return writer.edit(patience, MapWriter.kind(kind), seen -> {
+        return writer.edit(deadline, MetadataWriter.kind(kind), seen -> {
                     if (new ClosedParts(seen).includesSomeOf(kind)) {
-                        throw Patience.notYet(ClosedRows.RECOVERING);
+                        throw RetryDeadline.notYet(ClosedRows.RECOVERING);
                     }
                     Kind known = seen.requireKind(kind);
                     if (seen.cluster().containsClosedKinds(kind)) {
@@ -116,7 +116,7 @@ final class ModelWriter {
                     return List.of(Entries.of(known));
                 })
                 .thenCompose(_ -> shards.submitToAll(
-                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get())), patience))
+                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get())), deadline))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
                         .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_INVALID)
@@ -127,7 +127,7 @@ final class ModelWriter {
 
     /** A kind keeps its first shard for life, so another one means that the kind was deleted and put again. */
     private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis) {
-        if (writer.map().topology().group(basis.shardAt(kind, 0).group()) == null) {
+        if (writer.metadata().topology().group(basis.shardAt(kind, 0).group()) == null) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "kind " + kind + " was deleted meanwhile");
         }
         UploadKindModel.Builder upload =

@@ -18,13 +18,13 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.RefusedRow;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.runtime.Clock;
@@ -71,10 +71,16 @@ final class PushWriter {
 
     private final DirectoryCalls directory;
     private final Handover handover;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final PushQueues queues;
 
-    PushWriter(Host host, DirectoryCalls directory, ShardCalls shards, Handover handover, MapCache map, Clock clock) {
+    PushWriter(
+            Host host,
+            DirectoryCalls directory,
+            ShardCalls shards,
+            Handover handover,
+            MetadataCache metadata,
+            Clock clock) {
         this.host = host;
         this.waves = new PushWaves<>(
                 host,
@@ -85,13 +91,13 @@ final class PushWriter {
                 }));
         this.directory = directory;
         this.handover = handover;
-        this.map = map;
+        this.metadata = metadata;
         this.queues = new PushQueues(shards, clock);
     }
 
     /** As {@link Registry#push}. */
     CompletableFuture<BulkResult> push(
-            List<PushedReading> readings, String gateway, long nowMillis, Patience patience) {
+            List<PushedReading> readings, String gateway, long nowMillis, RetryDeadline deadline) {
         BulkRows.requireBatch(readings.size());
         List<Optional<Verdict>> early =
                 readings.stream().map(reading -> refuseTime(reading, nowMillis)).toList();
@@ -100,7 +106,7 @@ final class PushWriter {
                 .mapToObj(i -> pushOf(readings.get(i), gateway, nowMillis))
                 .toList();
         openRequests.incrementAndGet();
-        return patience.untilAll(pushes, UNSETTLED, this::tryAll)
+        return deadline.untilAll(pushes, UNSETTLED, this::tryAll)
                 .whenComplete((_, _) -> openRequests.decrementAndGet())
                 .thenApply(verdicts -> {
                     var late = verdicts.iterator();
@@ -130,7 +136,7 @@ final class PushWriter {
     }
 
     private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes) {
-        new ClosedRows(map.topology()).requireOpen(List.of());
+        new ClosedRows(metadata.topology()).requireOpen(List.of());
         List<Pending> pending = pushes.stream()
                 .map(push -> new Pending(push, new CompletableFuture<>()))
                 .toList();
@@ -142,9 +148,9 @@ final class PushWriter {
 
     /** A wave holds several requests' pushes, so none of them waits for a partition or a shard that only another's need. */
     private CompletableFuture<Integer> sendWave(List<Pending> wave) {
-        int partitions = map.topology().directoryGroups().size();
+        int partitions = metadata.topology().directoryGroups().size();
         if (partitions == 0) {
-            // The server has set its folder aside, and its map with it, since these were let in.
+            // The server has set its folder aside, and its metadata with it, since these were let in.
             wave.forEach(one -> one.verdict.complete(Optional.empty()));
             return CompletableFuture.completedFuture(0);
         }
@@ -176,7 +182,7 @@ final class PushWriter {
     /** Gives nothing if it fails, and fails those pushes. */
     private CompletableFuture<List<Addressed>> lookUp(List<Pending> pushes) {
         List<String> ids = pushes.stream().map(one -> one.push.getId()).toList();
-        return Futures.attempt(() -> directory.rows(ids, new Patience(host, TRY_NANOS)))
+        return Futures.attempt(() -> directory.rows(ids, new RetryDeadline(host, TRY_NANOS)))
                 .handle((rows, failure) -> {
                     if (failure != null) {
                         pushes.forEach(one -> one.verdict.complete(Optional.empty()));
@@ -190,7 +196,7 @@ final class PushWriter {
 
     /** Gives the number of shards that they go to. */
     private int dispatch(List<Addressed> pushes) {
-        Topology topology = map.topology();
+        Topology topology = metadata.topology();
         ClosedRows closed = new ClosedRows(topology);
         Map<Boolean, List<Addressed>> byClosure =
                 pushes.stream().collect(Collectors.partitioningBy(one -> closed.includes(one.row)));
@@ -238,7 +244,7 @@ final class PushWriter {
                 .toList();
         return changing.isEmpty()
                 ? CompletableFuture.completedFuture(verdicts)
-                : handover.finish(changing, new Patience(host, TRY_NANOS)).handle((_, _) -> verdicts);
+                : handover.finish(changing, new RetryDeadline(host, TRY_NANOS)).handle((_, _) -> verdicts);
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */

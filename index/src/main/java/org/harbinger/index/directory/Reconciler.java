@@ -10,16 +10,16 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Verdict.Fate;
 import org.harbinger.index.directory.Verdict.Sighting;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Repairs;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Repairs;
 import org.harbinger.index.shard.wire.AskTraces;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.runtime.Host;
@@ -39,20 +39,20 @@ public final class Reconciler {
     private final ServerClock clock;
     private final DirectoryCalls directory;
     private final ShardCalls shards;
-    private final MapCache map;
+    private final MetadataCache metadata;
 
-    Reconciler(Host host, ServerClock clock, DirectoryCalls directory, ShardCalls shards, MapCache map) {
+    Reconciler(Host host, ServerClock clock, DirectoryCalls directory, ShardCalls shards, MetadataCache metadata) {
         this.host = host;
         this.clock = clock;
         this.directory = directory;
         this.shards = shards;
-        this.map = map;
+        this.metadata = metadata;
     }
 
     /**
      * Goes through every id.
      *
-     * @param held the map of the recovery that every shard is held by, and fitted to
+     * @param held the metadata of the recovery that every shard is held by, and fitted to
      * @param sensors about how many the shards have
      * @param shardsLost whether any may have lost entries
      */
@@ -68,7 +68,7 @@ public final class Reconciler {
     public CompletableFuture<List<String>> missing(long sinceEpoch) {
         List<String> ids = new ArrayList<>();
         return Futures.inTurn(
-                        map.topology().directoryGroups(),
+                        metadata.topology().directoryGroups(),
                         partition -> scan(partition.getDirectoryPartition(), 0, row -> {
                             if (isMissing(row, sinceEpoch)) {
                                 ids.add(row.getId());
@@ -82,7 +82,7 @@ public final class Reconciler {
     }
 
     private CompletableFuture<Void> scan(int partition, int fromRow, Consumer<Row> reader) {
-        return patience()
+        return deadline()
                 .retry(() -> directory.page(partition, fromRow, Registry.MAX_BATCH))
                 .thenCompose(rows -> {
                     rows.forEach(reader);
@@ -92,8 +92,8 @@ public final class Reconciler {
                 });
     }
 
-    private Patience patience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private RetryDeadline deadline() {
+        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 
     /** Its steps follow one another. */
@@ -138,7 +138,7 @@ public final class Reconciler {
                 return Futures.inSlices(
                                 wrong,
                                 Corrections.MOST_AT_ONCE,
-                                slice -> new Corrections(directory, shards, held, clock, patience()).apply(slice))
+                                slice -> new Corrections(directory, shards, held, clock, deadline()).apply(slice))
                         .thenCompose(_ -> settle(bucket, looksLeft - 1));
             });
         }
@@ -183,7 +183,7 @@ public final class Reconciler {
         private CompletableFuture<List<Sighting>> trace(ShardRange shard, int bucket) {
             ShardRead.Builder read = ShardRead.newBuilder()
                     .setTraces(AskTraces.newBuilder().setBuckets(buckets).setBucket(bucket));
-            return patience().retry(() -> shards.read(shard.group(), read)).thenApply(reply -> {
+            return deadline().retry(() -> shards.read(shard.group(), read)).thenApply(reply -> {
                 if (reply.getInfo().getVersionFloor() != Recoveries.versionFloor(held.epoch())) {
                     throw Recoveries.overtaken();
                 }

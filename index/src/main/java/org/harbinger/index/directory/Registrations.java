@@ -9,8 +9,8 @@ import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
-import org.harbinger.index.shard.Stays;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Place;
@@ -87,6 +87,6 @@ final class Registrations {
                 state.getModel(),
                 state.getModelOutdated(),
                 LostLedgers.liabilitiesOf(held),
-                Stays.stayOf(state));
+                LocationEpochs.stayOf(state));
     }
 }

@@ -13,16 +13,16 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.OpenCharge;
-import org.harbinger.index.shard.wire.Stay;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sensors and their models, by id. Any thread may call it, on any server; futures complete on any of the host's threads.
  *
  * <p>Every call is linearizable, and a write is on a majority's disks when it completes. A call fails with a
- * {@link Refusal}: {@code UNAVAILABLE} after {@link #PATIENCE_NANOS}, when a write may or may not take effect and is
+ * {@link Refusal}: {@code UNAVAILABLE} after {@link #TIMEOUT_NANOS}, when a write may or may not take effect and is
  * safe to repeat, and any other code when nothing was changed. Cancel the future of a write that you stop waiting for:
  * it then cannot undo a write that you make afterwards.
  */
@@ -30,7 +30,7 @@ public interface Registry {
     /** The most rows in one call. A bulk load is fastest with about four full calls under way. */
     int MAX_BATCH = 10_000;
 
-    long PATIENCE_NANOS = Patience.USUAL_NANOS;
+    long TIMEOUT_NANOS = RetryDeadline.USUAL_NANOS;
 
     /** What a write did. The version is the sensor's, or the model's. */
     record Saved(Change change, long version) {}
@@ -72,7 +72,7 @@ public interface Registry {
             ByteString model,
             boolean modelOutdated,
             Liabilities liabilities,
-            Stay stay) {}
+            LocationEpoch stay) {}
 
     /**
      * How far the charges against an id's budget have got.

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.shard.wire.Carried;
@@ -40,16 +40,16 @@ final class Resolver {
         return new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has the id " + id);
     }
 
-    CompletableFuture<List<Found>> resolve(List<String> ids, boolean withModels, Patience patience) {
+    CompletableFuture<List<Found>> resolve(List<String> ids, boolean withModels, RetryDeadline deadline) {
         Map<String, Found> doubted = new HashMap<>();
-        return patience.untilAll(
+        return deadline.untilAll(
                 ids,
                 "the sensor keeps changing, or recovery is unfinished",
                 open -> directory
-                        .rows(open, patience)
-                        .thenCompose(rows -> handover.finish(rows, patience)
+                        .rows(open, deadline)
+                        .thenCompose(rows -> handover.finish(rows, deadline)
                                 .thenCompose(_ -> shards.details(
-                                        rows.stream().filter(Resolver::isAtHome).toList(), withModels, patience))
+                                        rows.stream().filter(Resolver::isAtHome).toList(), withModels, deadline))
                                 .thenApply(details -> compare(rows, details.iterator(), doubted))));
     }
 

@@ -19,8 +19,8 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
 import org.harbinger.index.calls.Precondition;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Ticket;
 import org.harbinger.index.calls.WriteOrder;
 import org.harbinger.index.directory.BulkRows.Outcome;
@@ -30,15 +30,15 @@ import org.harbinger.index.directory.Registry.Saved;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.BackupMark;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWriter;
-import org.harbinger.index.map.Recoveries;
-import org.harbinger.index.map.SharedGateways;
-import org.harbinger.index.map.Tickets;
-import org.harbinger.index.map.Tickets.Admission;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWriter;
+import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.SharedGateways;
+import org.harbinger.index.metadata.Tickets;
+import org.harbinger.index.metadata.Tickets.Admission;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ final class SensorWriter {
     private final Resolver resolver;
     private final Handover handover;
     private final ShareClaims shares;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final Tickets tickets;
     private final Executor background;
 
@@ -121,20 +121,20 @@ final class SensorWriter {
 
     /** One call, over all of its rounds, which follow one another. */
     private final class Call {
-        private final Patience patience;
+        private final RetryDeadline deadline;
         /** For each id whose intent has been sent, the epoch that the first would have given its row. */
         private final Map<String, Long> intended = new HashMap<>();
 
-        Call(Patience patience) {
-            this.patience = patience;
-            tickets.prepare(patience);
+        Call(RetryDeadline deadline) {
+            this.deadline = deadline;
+            tickets.prepare(deadline);
         }
 
         /** This plan, or a refusal if a later write has overtaken it, or its precondition is false. */
         Plan judge(Plan plan, Found found, Admission admission) {
             WriteOrder order = admission.order();
             WriteStamp last = admission.counted(found.row().getLastWrite());
-            Precondition precondition = patience.arrival().terms().precondition();
+            Precondition precondition = deadline.arrival().terms().precondition();
             Refusal refusal = null;
             if (order.isOvertakenBy(last)) {
                 refusal = order.overtaken(Registry.thing(found.row().getId()), last);
@@ -163,10 +163,10 @@ final class SensorWriter {
             Resolver resolver,
             Handover handover,
             ShareClaims shares,
-            MapWriter writer,
+            MetadataWriter writer,
             Executor background) {
         this.background = background;
-        this.map = writer.map();
+        this.metadata = writer.metadata();
         this.directory = directory;
         this.resolver = resolver;
         this.handover = handover;
@@ -179,17 +179,17 @@ final class SensorWriter {
     }
 
     /** Saves sensors with distinct ids, but those that cannot be laid over what is registered. */
-    CompletableFuture<List<Outcome>> put(List<SensorWrite> sensors, Patience patience) {
-        Call call = new Call(patience);
-        return patience.untilAll(
+    CompletableFuture<List<Outcome>> put(List<SensorWrite> sensors, RetryDeadline deadline) {
+        Call call = new Call(deadline);
+        return deadline.untilAll(
                 sensors,
                 CONTENDED,
-                open -> resolve(open, patience).thenCompose(found -> tryAll(found, plans(open, found), call)));
+                open -> resolve(open, deadline).thenCompose(found -> tryAll(found, plans(open, found), call)));
     }
 
-    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, Patience patience) {
-        Call call = new Call(patience);
-        return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, RetryDeadline deadline) {
+        Call call = new Call(deadline);
+        return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(found -> {
                     Registered old = found.getFirst().sensor();
                     if (old == null) {
@@ -199,7 +199,7 @@ final class SensorWriter {
                     }
                     return tryAll(found, plans(List.of(change.apply(old.sensor())), found), call)
                             .thenApply(done -> done.getFirst()
-                                    .orElseThrow(() -> Patience.notYet(CONTENDED))
+                                    .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
                                     .savedOrThrow());
                 }));
     }
@@ -208,8 +208,8 @@ final class SensorWriter {
      * Saves those of a backup's sensors that are not registered, and that no later write has removed. One whose share of its device
      * has gone to others since the backup comes back without a budget, so that it does not stop the restore.
      */
-    CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, Patience patience) {
-        return restoreAsTheyAre(sensors, seqFloor, patience).thenCompose(outcomes -> {
+    CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, RetryDeadline deadline) {
+        return restoreAsTheyAre(sensors, seqFloor, deadline).thenCompose(outcomes -> {
             List<BackedUp> crowdedOut = IntStream.range(0, sensors.size())
                     .filter(i -> isRefusedFor(ShareClaims.PARAMETER, outcomes.get(i)))
                     .mapToObj(i -> sensors.get(i).withoutShare())
@@ -220,7 +220,7 @@ final class SensorWriter {
             crowdedOut.forEach(one -> LOG.warn(
                     "Restoring sensor {} with reads_per_hour 0, since its device has no room",
                     one.sensor().id()));
-            return restoreAsTheyAre(crowdedOut, seqFloor, patience).thenApply(again -> {
+            return restoreAsTheyAre(crowdedOut, seqFloor, deadline).thenApply(again -> {
                 Iterator<Outcome> next = again.iterator();
                 return outcomes.stream()
                         .map(first -> isRefusedFor(ShareClaims.PARAMETER, first) ? next.next() : first)
@@ -230,16 +230,16 @@ final class SensorWriter {
     }
 
     private CompletableFuture<List<Outcome>> restoreAsTheyAre(
-            List<BackedUp> sensors, long seqFloor, Patience patience) {
-        Call call = new Call(patience);
-        return patience.untilAll(
+            List<BackedUp> sensors, long seqFloor, RetryDeadline deadline) {
+        Call call = new Call(deadline);
+        return deadline.untilAll(
                         sensors,
                         CONTENDED,
                         open -> resolve(
                                         open.stream()
                                                 .<SensorWrite>map(BackedUp::sensor)
                                                 .toList(),
-                                        patience)
+                                        deadline)
                                 .thenCompose(found -> tryAll(
                                         found,
                                         IntStream.range(0, open.size())
@@ -258,18 +258,18 @@ final class SensorWriter {
     }
 
     /** What {@link #put} would do. */
-    CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, Patience patience) {
-        return resolve(sensors, patience)
-                .thenCompose(found ->
-                        patience.retry(() -> withShares(found, plans(sensors, found), map.topology(), patience, null)))
+    CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, RetryDeadline deadline) {
+        return resolve(sensors, deadline)
+                .thenCompose(found -> deadline.retry(
+                        () -> withShares(found, plans(sensors, found), metadata.topology(), deadline, null)))
                 .thenApply(plans -> plans.stream().map(Plan::outcome).toList());
     }
 
     /** Removes a sensor, and says whether it was registered at some time during the call. */
-    CompletableFuture<Boolean> remove(String id, Patience patience) {
-        Call call = new Call(patience);
+    CompletableFuture<Boolean> remove(String id, RetryDeadline deadline) {
+        Call call = new Call(deadline);
         AtomicBoolean existed = new AtomicBoolean();
-        return patience.retry(() -> resolver.resolve(List.of(id), false, patience)
+        return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(all -> {
                     Found found = all.getFirst();
                     existed.compareAndSet(false, found.sensor() != null);
@@ -277,7 +277,7 @@ final class SensorWriter {
                             Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE);
                     return tryAll(all, List.of(plan), call).thenApply(done -> {
                         var _ = done.getFirst()
-                                .orElseThrow(() -> Patience.notYet(CONTENDED))
+                                .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
                                 .savedOrThrow();
                         return existed.get();
                     });
@@ -288,25 +288,25 @@ final class SensorWriter {
      * Records a write that goes to each row's shard without an intent. Gives no result for a row that had changed first,
      * and a refusal for one that a later write has.
      */
-    CompletableFuture<List<Optional<Outcome>>> stamp(List<Found> found, Patience patience) {
+    CompletableFuture<List<Optional<Outcome>>> stamp(List<Found> found, RetryDeadline deadline) {
         return tryAll(
                 found,
                 found.stream().map(one -> Plan.of(one, null, HeapRoom.NONE)).toList(),
-                new Call(patience));
+                new Call(deadline));
     }
 
     /** Carries out the plan for each row that was found; gives no result where that has changed since. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(List<Found> found, List<Plan> plans, Call call) {
-        return tickets.admit(call.patience)
+        return tickets.admit(call.deadline)
                 .thenComposeAsync(admission -> tryAll(found, plans, admission, call), background);
     }
 
-    /** The token is judged by the current map, and replacing it fences all that are older. */
+    /** The token is judged by the current metadata, and replacing it fences all that are older. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(
             List<Found> found, List<Plan> plans, Admission admission, Call call) {
         Topology topology = admission.topology();
-        Patience patience = call.patience;
-        patience.arrival().requireToken(topology.operatorTokenHash());
+        RetryDeadline deadline = call.deadline;
+        deadline.arrival().requireToken(topology.operatorTokenHash());
         List<Plan> judged = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
             Plan plan = call.judge(plans.get(i).in(topology), found.get(i), admission)
@@ -316,13 +316,13 @@ final class SensorWriter {
             }
             judged.add(plan);
         }
-        return withShares(found, judged, topology, patience, call)
+        return withShares(found, judged, topology, deadline, call)
                 .thenCompose(granted -> write(found, granted, admission, call));
     }
 
     /** The same plans, but a refusal for each whose device has no room for it. {@code call} is null for a dry run. */
     private CompletableFuture<List<Plan>> withShares(
-            List<Found> found, List<Plan> plans, Topology topology, Patience patience, @Nullable Call call) {
+            List<Found> found, List<Plan> plans, Topology topology, RetryDeadline deadline, @Nullable Call call) {
         Stream<ShareClaims.Write> writes = IntStream.range(0, plans.size())
                 .boxed()
                 .flatMap(i -> Stream.ofNullable(plans.get(i).intent)
@@ -330,7 +330,7 @@ final class SensorWriter {
                                 found.get(i),
                                 intent.getSensor(),
                                 leapt(found.get(i).row().getEpoch(), topology) + 1)));
-        return shares.claim(writes, call == null, topology, patience)
+        return shares.claim(writes, call == null, topology, deadline)
                 .thenApply(refusals -> IntStream.range(0, plans.size())
                         .mapToObj(i -> {
                             Row row = found.get(i).row();
@@ -346,7 +346,7 @@ final class SensorWriter {
     private CompletableFuture<List<Optional<Outcome>>> write(
             List<Found> found, List<Plan> plans, Admission admission, Call call) {
         Topology topology = admission.topology();
-        Patience patience = call.patience;
+        RetryDeadline deadline = call.deadline;
         List<Row> writes = new ArrayList<>();
         List<Outcome> outcomes = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
@@ -360,8 +360,8 @@ final class SensorWriter {
         }
         boolean adds = writes.stream()
                 .anyMatch(row -> !row.hasHome() && row.getIntent().hasTarget());
-        return (adds ? BackupMark.clear(map, topology, patience) : Futures.done())
-                .thenCompose(_ -> shareGateways(writes, topology, patience))
+        return (adds ? BackupMark.clear(metadata, topology, deadline) : Futures.done())
+                .thenCompose(_ -> shareGateways(writes, topology, deadline))
                 .thenCompose(_ -> carryOut(writes, admission, call))
                 .thenApply(overtaken -> IntStream.range(0, found.size())
                         .mapToObj(i -> Optional.of(outcomes.get(i))
@@ -371,7 +371,7 @@ final class SensorWriter {
     }
 
     /** A lost ledger refills behind a paused gateway, while the other cluster may still be reading the sensor. */
-    private CompletableFuture<?> shareGateways(List<Row> writes, Topology topology, Patience patience) {
+    private CompletableFuture<?> shareGateways(List<Row> writes, Topology topology, RetryDeadline deadline) {
         Set<String> gateways = writes.stream()
                 .filter(row -> row.getIntent().getSensor().getWasShared()
                         || row.getTombstone().getLedgerLost())
@@ -380,21 +380,21 @@ final class SensorWriter {
         return gateways.isEmpty()
                         || SharedGateways.handingTo(gateways, topology).isEmpty()
                 ? Futures.done()
-                : map.edit(patience, seen -> SharedGateways.handingTo(gateways, seen));
+                : metadata.edit(deadline, seen -> SharedGateways.handingTo(gateways, seen));
     }
 
     /** Records each row's write and finishes its intent. Gives the ids of those rows that had changed first. */
     private CompletableFuture<Set<String>> carryOut(List<Row> rows, Admission admission, Call call) {
         Topology topology = admission.topology();
-        Patience patience = call.patience;
+        RetryDeadline deadline = call.deadline;
         new ClosedRows(topology).requireOpen(rows);
-        patience.requireStillWanted();
-        patience.arrival().noteSent();
+        deadline.requireStillWanted();
+        deadline.arrival().noteSent();
         rows.stream()
                 .filter(Row::hasIntent)
                 .forEach(row -> call.intended.putIfAbsent(row.getId(), leapt(row.getEpoch(), topology) + 1));
         WriteStamp stamp = admission.order().stamp();
-        return directory.intend(rows, stamp, topology, patience).thenCompose(applied -> {
+        return directory.intend(rows, stamp, topology, deadline).thenCompose(applied -> {
             List<Row> intents = new ArrayList<>();
             Set<String> overtaken = new HashSet<>();
             for (int i = 0; i < rows.size(); i++) {
@@ -411,7 +411,7 @@ final class SensorWriter {
                             .build());
                 }
             }
-            return handover.finish(intents, topology, patience).thenApply(_ -> overtaken);
+            return handover.finish(intents, topology, deadline).thenApply(_ -> overtaken);
         });
     }
 
@@ -420,8 +420,8 @@ final class SensorWriter {
         return Math.max(epoch, Recoveries.versionFloor(topology.epoch()));
     }
 
-    private CompletableFuture<List<Found>> resolve(List<SensorWrite> sensors, Patience patience) {
-        return resolver.resolve(sensors.stream().map(SensorWrite::id).toList(), false, patience);
+    private CompletableFuture<List<Found>> resolve(List<SensorWrite> sensors, RetryDeadline deadline) {
+        return resolver.resolve(sensors.stream().map(SensorWrite::id).toList(), false, deadline);
     }
 
     private static List<Plan> plans(List<SensorWrite> writes, List<Found> found) {
@@ -450,7 +450,7 @@ final class SensorWriter {
     /** A sensor that is registered keeps its fields, and learns only of a move that the backup shows. */
     private Plan plan(BackedUp saved, Found found, long seqFloor) {
         Registered present = found.sensor();
-        long restoredMillis = map.topology().cluster().getRepairs().getRestoredAtMs();
+        long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
         if (present == null) {
             return Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor, restoredMillis), HeapRoom.LASTING);
         }

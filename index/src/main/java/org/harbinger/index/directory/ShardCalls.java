@@ -16,16 +16,16 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.GroupReads;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.RowResult;
@@ -34,8 +34,8 @@ import org.harbinger.index.shard.wire.SensorDetail;
 import org.harbinger.index.shard.wire.ShardInfo;
 
 /**
- * Carries commands and look-ups to shards, by the cached map. Each reply says what the shard really covers, so a stale
- * map or a split costs only a repeat. Thread-safe; results arrive in the background.
+ * Carries commands and look-ups to shards, by the cached metadata. Each reply says what the shard really covers, so a stale
+ * metadata or a split costs only a repeat. Thread-safe; results arrive in the background.
  */
 public final class ShardCalls {
     private static final int BATCH_ROWS = 1_000;
@@ -44,13 +44,13 @@ public final class ShardCalls {
     static final String SPLITTING = "a shard is being created or split";
 
     private final Replicas replicas;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final Executor background;
     private final GroupReads<ShardReply> reads;
 
-    public ShardCalls(Rpc rpc, Replicas replicas, MapCache map, Executor background) {
+    public ShardCalls(Rpc rpc, Replicas replicas, MetadataCache metadata, Executor background) {
         this.replicas = replicas;
-        this.map = map;
+        this.metadata = metadata;
         this.background = background;
         this.reads = new GroupReads<>(rpc, replicas, Service.READ_SHARD, ShardReply.parser(), ShardInspector::answer);
     }
@@ -58,60 +58,66 @@ public final class ShardCalls {
     /** Commits one command at one group. Tries once. */
     public CompletableFuture<Applied> submit(long group, Command.Builder command) {
         return replicas.submit(
-                        group, map.topology().membersOf(group), command.build().toByteString(), TIMEOUT)
+                        group,
+                        metadata.topology().membersOf(group),
+                        command.build().toByteString(),
+                        TIMEOUT)
                 .thenApplyAsync(result -> Futures.parse(Applied.parser(), result), background);
     }
 
     /** Reads one group, linearizably. Tries once. */
     public CompletableFuture<ShardReply> read(long group, ShardRead.Builder read) {
-        return reads.ask(group, map.topology().membersOf(group), read.build())
+        return reads.ask(group, metadata.topology().membersOf(group), read.build())
                 .thenApplyAsync(Function.identity(), background);
     }
 
     /** Commits {@code command} at every shard of a kind, and at both halves of any that splits meanwhile. */
-    public CompletableFuture<List<Applied>> submitToAll(String kind, Command.Builder command, Patience patience) {
-        return submitToAll(kind, group -> submit(group, command), patience);
+    public CompletableFuture<List<Applied>> submitToAll(String kind, Command.Builder command, RetryDeadline deadline) {
+        return submitToAll(kind, group -> submit(group, command), deadline);
     }
 
     /** The same, with a {@code submit} of the caller's own. */
     CompletableFuture<List<Applied>> submitToAll(
-            String kind, Function<Long, CompletableFuture<Applied>> submit, Patience patience) {
-        return cover(kind, 0, Cells.END, new ArrayList<>(), patience, submit, Applied::getInfo);
+            String kind, Function<Long, CompletableFuture<Applied>> submit, RetryDeadline deadline) {
+        return cover(kind, 0, Cells.END, new ArrayList<>(), deadline, submit, Applied::getInfo);
     }
 
     /** As {@link #submitToAll}, but no shard waits for another, or goes without because another fails. */
-    public CompletableFuture<Void> submitToAllAtOnce(String kind, Command.Builder command, Patience patience) {
+    public CompletableFuture<Void> submitToAllAtOnce(String kind, Command.Builder command, RetryDeadline deadline) {
         Command built = command.build();
         return Futures.discard(Futures.each(
-                map.topology().shardsOf(kind),
+                metadata.topology().shardsOf(kind),
                 range -> cover(
                         kind,
                         range.fromCell(),
                         range.toCell(),
                         new ArrayList<>(),
-                        patience,
+                        deadline,
                         group -> submit(group, built.toBuilder()),
                         Applied::getInfo)));
     }
 
     /** Reads shards of a kind in order of cell, until they have covered every cell. */
-    public CompletableFuture<List<ShardReply>> readAll(String kind, ShardRead.Builder read, Patience patience) {
-        return cover(kind, 0, Cells.END, new ArrayList<>(), patience, group -> read(group, read), ShardReply::getInfo);
+    public CompletableFuture<List<ShardReply>> readAll(String kind, ShardRead.Builder read, RetryDeadline deadline) {
+        return cover(kind, 0, Cells.END, new ArrayList<>(), deadline, group -> read(group, read), ShardReply::getInfo);
     }
 
     /** Commits a row for each item, at the shard that owns its home. */
     <T> CompletableFuture<List<RowResult>> write(
-            List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command, Patience patience) {
-        return patience.untilAll(items, SPLITTING, open -> tryWrite(open, homeOf, command));
+            List<T> items,
+            Function<T, Home> homeOf,
+            Function<List<T>, Command.Builder> command,
+            RetryDeadline deadline) {
+        return deadline.untilAll(items, SPLITTING, open -> tryWrite(open, homeOf, command));
     }
 
     /** As {@link #write}, but once, with no result for a row that its shard cannot take now. */
     <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
             List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
-        return tryWrite(map.topology(), items, homeOf, command);
+        return tryWrite(metadata.topology(), items, homeOf, command);
     }
 
-    /** The same, by a given map. */
+    /** The same, by a given metadata. */
     <T> CompletableFuture<List<Optional<RowResult>>> tryWrite(
             Topology topology, List<T> items, Function<T, Home> homeOf, Function<List<T>, Command.Builder> command) {
         List<ShardEntry> sealed = topology.groups().stream()
@@ -133,9 +139,9 @@ public final class ShardCalls {
     }
 
     /** What the shard at each row's home holds for its id: the default instance if nothing. */
-    CompletableFuture<List<SensorDetail>> details(List<Row> rows, boolean withModels, Patience patience) {
-        return patience.untilAll(rows, SPLITTING, open -> {
-            Topology topology = map.topology();
+    CompletableFuture<List<SensorDetail>> details(List<Row> rows, boolean withModels, RetryDeadline deadline) {
+        return deadline.untilAll(rows, SPLITTING, open -> {
+            Topology topology = metadata.topology();
             return route(open, row -> ownerOf(row.getHome(), topology), (group, batch) -> {
                 ShardRead.Builder read = ShardRead.newBuilder().setWithModels(withModels);
                 batch.forEach(row -> read.addIds(row.getId()));
@@ -162,21 +168,21 @@ public final class ShardCalls {
             long fromCell,
             long toCell,
             List<R> replies,
-            Patience patience,
+            RetryDeadline deadline,
             Function<Long, CompletableFuture<R>> call,
             Function<R, ShardInfo> infoOf) {
         if (fromCell >= toCell) {
             return CompletableFuture.completedFuture(replies);
         }
         Home home = Home.newBuilder().setKind(kind).setCell(fromCell).build();
-        return patience.retry(() -> {
-                    long group = ownerOf(home, map.topology());
+        return deadline.retry(() -> {
+                    long group = ownerOf(home, metadata.topology());
                     if (group == NO_GROUP) {
-                        throw Patience.notYet(SPLITTING);
+                        throw RetryDeadline.notYet(SPLITTING);
                     }
                     return call.apply(group).thenApply(reply -> {
                         if (infoOf.apply(reply).getWritableToCell() <= fromCell) {
-                            throw Patience.notYet(SPLITTING);
+                            throw RetryDeadline.notYet(SPLITTING);
                         }
                         return reply;
                     });
@@ -184,7 +190,7 @@ public final class ShardCalls {
                 .thenCompose(reply -> {
                     replies.add(reply);
                     return cover(
-                            kind, infoOf.apply(reply).getWritableToCell(), toCell, replies, patience, call, infoOf);
+                            kind, infoOf.apply(reply).getWritableToCell(), toCell, replies, deadline, call, infoOf);
                 });
     }
 

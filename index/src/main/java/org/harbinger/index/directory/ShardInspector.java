@@ -22,7 +22,7 @@ final class ShardInspector {
         ShardMachine shard = (ShardMachine) machine;
         ShardRead read = Futures.parse(ShardRead.parser(), request);
         if (shard.isRetired() && read.getIdsCount() > 0) {
-            return ShardReply.getDefaultInstance(); // It covers no cell, so the asker looks again, by a newer map.
+            return ShardReply.getDefaultInstance(); // It covers no cell, so the asker looks again, by newer metadata.
         }
         ShardReply.Builder reply = ShardReply.newBuilder().setInfo(shard.info());
         String gateway = read.getGateway();

@@ -9,14 +9,14 @@ import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.runtime.Host;
 
@@ -36,13 +36,14 @@ final class ShareClaims {
             String id = before.row().getId();
             Sensor old = before.sensor() == null ? null : before.sensor().sensor();
             String oldDevice = old == null ? "" : old.device();
-            boolean stays = oldDevice.equals(next.getDevice());
-            if (stays && (old == null || oldDevice.isEmpty() || old.readsPerHour() == next.getReadsPerHour())) {
+            boolean locationEpochs = oldDevice.equals(next.getDevice());
+            if (locationEpochs
+                    && (old == null || oldDevice.isEmpty() || old.readsPerHour() == next.getReadsPerHour())) {
                 return Stream.empty();
             }
             return Stream.of(
                             share(next.getDevice(), id, next.getReadsPerHour(), version),
-                            share(stays ? "" : oldDevice, id, 0, version))
+                            share(locationEpochs ? "" : oldDevice, id, 0, version))
                     .filter(share -> !share.getDevice().isEmpty());
         }
     }
@@ -60,17 +61,18 @@ final class ShareClaims {
 
     /** Gives the refusal, by id, of each write whose device has no room. Writes that name no device cost no call. */
     CompletableFuture<Map<String, Refusal>> claim(
-            Stream<Write> writes, boolean dryRun, Topology topology, Patience patience) {
+            Stream<Write> writes, boolean dryRun, Topology topology, RetryDeadline deadline) {
         List<Share> claims = writes.flatMap(Write::claims).toList();
         if (claims.isEmpty()) {
             return CompletableFuture.completedFuture(Map.of());
         }
         return directory
-                .commitShares(dryRun ? Step.STEP_CHECK : Step.STEP_CLAIM, claims, patience)
+                .commitShares(dryRun ? Step.STEP_CHECK : Step.STEP_CLAIM, claims, deadline)
                 .thenApply(verdicts -> {
                     if (verdicts.stream().anyMatch(ShareVerdict::getNeedsRecount)) {
                         startRecount(topology);
-                        throw Patience.notYet("the shares of devices are being counted again after a forced recovery");
+                        throw RetryDeadline.notYet(
+                                "the shares of devices are being counted again after a forced recovery");
                     }
                     Map<String, Refusal> refusals = new HashMap<>();
                     for (int i = 0; i < claims.size(); i++) {
@@ -111,17 +113,17 @@ final class ShareClaims {
                                     .setStep(Step.STEP_RECOUNTED)
                                     .setEpoch(topology.epoch())
                                     .build(),
-                            newPatience()));
+                            newDeadline()));
         }
     }
 
     private CompletableFuture<Void> recount(int partition, int fromRow) {
-        Patience patience = newPatience();
-        return patience.retry(() -> directory.page(partition, fromRow, Registry.MAX_BATCH))
+        RetryDeadline deadline = newDeadline();
+        return deadline.retry(() -> directory.page(partition, fromRow, Registry.MAX_BATCH))
                 .thenCompose(
-                        rows -> resolver.resolve(rows.stream().map(Row::getId).toList(), false, patience))
+                        rows -> resolver.resolve(rows.stream().map(Row::getId).toList(), false, deadline))
                 .thenCompose(found -> directory
-                        .commitShares(Step.STEP_RECOUNT, sharesOf(found), patience)
+                        .commitShares(Step.STEP_RECOUNT, sharesOf(found), deadline)
                         .thenCompose(_ -> found.size() < Registry.MAX_BATCH
                                 ? Futures.done()
                                 : recount(partition, fromRow + found.size())));
@@ -145,7 +147,7 @@ final class ShareClaims {
                 .build();
     }
 
-    private Patience newPatience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private RetryDeadline newDeadline() {
+        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 }

@@ -14,14 +14,14 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,22 +40,22 @@ final class ShareSweeper {
     private static final long FIRST_LOOK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     /** A writer has given up by then. */
-    private static final long NEXT_LOOK_NANOS = Registry.PATIENCE_NANOS;
+    private static final long NEXT_LOOK_NANOS = Registry.TIMEOUT_NANOS;
 
     /** An hour, and a minute for clock drift and for a probe that was on its way. */
     private static final long HOLD_NANOS = TimeUnit.MINUTES.toNanos(61);
 
     private final Host host;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final DirectoryCalls directory;
     private final Resolver resolver;
 
     /** The last claim that was taken up from each table. A replica gets a new table with each snapshot that it is sent. */
     private final Map<ShareTable, Long> lastTaken = Collections.synchronizedMap(new WeakHashMap<>());
 
-    ShareSweeper(Host host, MapCache map, DirectoryCalls directory, Resolver resolver) {
+    ShareSweeper(Host host, MetadataCache metadata, DirectoryCalls directory, Resolver resolver) {
         this.host = host;
-        this.map = map;
+        this.metadata = metadata;
         this.directory = directory;
         this.resolver = resolver;
     }
@@ -71,7 +71,7 @@ final class ShareSweeper {
     }
 
     private CompletableFuture<?> look(List<Share> shares, boolean writersGaveUp) {
-        return resolver.resolve(shares.stream().map(Share::getSensor).distinct().toList(), false, newPatience())
+        return resolver.resolve(shares.stream().map(Share::getSensor).distinct().toList(), false, newDeadline())
                 .thenAccept(all -> {
                     Map<String, Found> byId = all.stream()
                             .collect(Collectors.toMap(found -> found.row().getId(), found -> found));
@@ -101,7 +101,7 @@ final class ShareSweeper {
                             0,
                             List.copyOf(abandoned),
                             rows -> directory.intend(
-                                    rows, WriteStamp.getDefaultInstance(), map.topology(), newPatience()));
+                                    rows, WriteStamp.getDefaultInstance(), metadata.topology(), newDeadline()));
                     later(0, unchanged, this::settle);
                     later(HOLD_NANOS, lowered, this::settle);
                     later(NEXT_LOOK_NANOS, undecided, open -> look(open, true));
@@ -109,7 +109,7 @@ final class ShareSweeper {
     }
 
     private CompletableFuture<?> settle(List<Share> shares) {
-        return directory.commitShares(ShareCommand.Step.STEP_SETTLE, shares, newPatience());
+        return directory.commitShares(ShareCommand.Step.STEP_SETTLE, shares, newDeadline());
     }
 
     private static int budgetOn(String device, Found found) {
@@ -150,7 +150,7 @@ final class ShareSweeper {
                 });
     }
 
-    private Patience newPatience() {
-        return new Patience(host, Registry.PATIENCE_NANOS);
+    private RetryDeadline newDeadline() {
+        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 }

@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.wire.WriteStamp;
 
 /**
  * The last writes to ids that have no row in one partition: removals of what was never registered. Each must keep an

@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Trace;
 import org.jspecify.annotations.Nullable;
 
@@ -70,9 +70,9 @@ record Verdict(
      * @param shardsLost whether any shard may have lost entries. If none has, a move with no later trace ended in a removal
      *     whose fence has lapsed.
      */
-    record Damage(Topology map, boolean shardsLost) {
+    record Damage(Topology metadata, boolean shardsLost) {
         boolean isKind(String name) {
-            return map.kind(name) != null;
+            return metadata.kind(name) != null;
         }
 
         /**
@@ -82,18 +82,18 @@ record Verdict(
          * @param home where the sensor went, if that is known
          */
         boolean takesParting(@Nullable Home home) {
-            List<Long> emptied = map.cluster().getRepairs().getRecovery().getEmptiedList();
+            List<Long> emptied = metadata.cluster().getRepairs().getRecovery().getEmptiedList();
             if (home == null || !isKind(home.getKind())) {
                 return shardsLost && emptied.isEmpty();
             }
             return shardsLost
                     && !emptied.contains(
-                            map.shardAt(home.getKind(), home.getCell()).group());
+                            metadata.shardAt(home.getKind(), home.getCell()).group());
         }
     }
 
     static Verdict on(Row row, List<Sighting> sightings, Damage damage) {
-        ClosedRows closed = new ClosedRows(damage.map);
+        ClosedRows closed = new ClosedRows(damage.metadata);
         if (!closed.includes(row)) {
             // Writers may be changing it, so the open shards' traces need not be of one moment.
             List<Sighting> strays = sightings.stream()

@@ -10,7 +10,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.harbinger.cluster.Replicas;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /** Plans the changes that cannot wait: it replaces the servers of a group that are down, draining or unable to store. */
 final class CopyRepairs {

@@ -10,17 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
  * Where groups should end up, once they have all their copies, are spread over zones and burden the servers evenly. That is worked out
- * in a draft with no limit on transfers, in which a replica may change places many times for free. The map then gets only the
+ * in a draft with no limit on transfers, in which a replica may change places many times for free. The metadata then gets only the
  * difference, a few copies at a time, so each replica is copied once, straight to its last place.
  *
- * <p>Each round goes on from the result of the last. None of it is stored, since a new leader of the map can work it out again.
+ * <p>Each round goes on from the result of the last. None of it is stored, since a new leader of the metadata can work it out again.
  * For one thread at a time.
  */
 final class DesiredPlacement {
@@ -29,7 +29,7 @@ final class DesiredPlacement {
 
     private static final int MOST_GROWN_IN_A_ROUND = 1_000;
 
-    /** The servers that a group should end up on. It holds only while the map still wants the group on {@code from}. */
+    /** The servers that a group should end up on. It holds only while the metadata still wants the group on {@code from}. */
     private record Goal(Set<String> from, List<String> to) {}
 
     private final Map<Long, Goal> goals = new LinkedHashMap<>();
@@ -52,11 +52,11 @@ final class DesiredPlacement {
         goals.forEach((id, goal) -> desired.want(desired.group(id), goal.to));
         if (grow(desired, movable) && evenOut) {
             desired.groups().forEach(group -> spreadOverZones(desired, group, movable));
-            // The map stays put, since every server would have to connect to its new leader.
+            // The metadata stays put, since every server would have to connect to its new leader.
             new Moves(
                             desired,
                             movable.and(group ->
-                                    group.getId() != Topology.MAP_GROUP && !movedNanos.containsKey(group.getId())))
+                                    group.getId() != Topology.METADATA_GROUP && !movedNanos.containsKey(group.getId())))
                     .evenOut();
         }
         for (Entry change : desired.changes()) {

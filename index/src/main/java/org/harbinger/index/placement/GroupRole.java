@@ -1,7 +1,7 @@
 package org.harbinger.index.placement;
 
 import com.google.protobuf.ByteString;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /** What a Raft group holds. The order is stored in each replica's descriptor: add at the end. */
 public enum GroupRole {

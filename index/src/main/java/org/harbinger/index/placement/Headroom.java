@@ -5,8 +5,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 
@@ -101,9 +101,9 @@ final class Headroom {
         return !HeapBudget.isFull(shareWith(group, server));
     }
 
-    /** Whether the server would not be low on heap with this group too. The map, which every server caches, needs only to fit. */
+    /** Whether the server would not be low on heap with this group too. The metadata, which every server caches, needs only to fit. */
     boolean fitsWithRoomToSpare(GroupEntry group, String server) {
-        return group.getId() == Topology.MAP_GROUP
+        return group.getId() == Topology.METADATA_GROUP
                 ? fits(group, server)
                 : HeapBudget.leavesRoomToSpare(shareWith(group, server));
     }

@@ -3,7 +3,7 @@ package org.harbinger.index.placement;
 import java.util.Collection;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.directory.DirectoryMachine;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.shard.ShardMachine;
 
@@ -28,7 +28,7 @@ public final class HeapBudget {
     /** Leaves room for the batch that was under way when the server filled. */
     private static final double OVERFULL_SHARE = 0.72;
 
-    /** The code, the connections, the map, and this many empty replicas. */
+    /** The code, the connections, the metadata, and this many empty replicas. */
     private static final long PROCESS_BYTES = 64 << 20;
 
     private static final int REPLICAS_IN_PROCESS = 24;
@@ -119,11 +119,13 @@ public final class HeapBudget {
                 || one.getCrowded() != other.getCrowded();
     }
 
-    /** Whether the map has yet to say what a server's heartbeat does. */
-    static boolean isNews(Heartbeat server, Topology map) {
-        return isFull(server) != map.cluster().getFullServersList().contains(server.getServer())
-                || isOverfull(server) != map.cluster().getOverfullServersList().contains(server.getServer())
-                || server.getCrowded() != map.cluster().getCrowdedServersList().contains(server.getServer());
+    /** Whether the metadata has yet to say what a server's heartbeat does. */
+    static boolean isNews(Heartbeat server, Topology metadata) {
+        return isFull(server) != metadata.cluster().getFullServersList().contains(server.getServer())
+                || isOverfull(server)
+                        != metadata.cluster().getOverfullServersList().contains(server.getServer())
+                || server.getCrowded()
+                        != metadata.cluster().getCrowdedServersList().contains(server.getServer());
     }
 
     public static boolean isShort(float share) {

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.harbinger.cluster.Replicas;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
  * Takes replicas off the servers whose heaps fill faster than the others', before they must refuse sensors. Where no server can take a
@@ -29,7 +29,7 @@ final class HeapRelief {
 
     private void relieve(String server) {
         List<GroupEntry> largestFirst = layout.burdens().groupsOn(server).stream()
-                .filter(group -> group.getId() != Topology.MAP_GROUP && layout.isMovable(group))
+                .filter(group -> group.getId() != Topology.METADATA_GROUP && layout.isMovable(group))
                 .sorted(Comparator.comparingLong(headroom::bytesOf).reversed())
                 .toList();
         boolean moving = !layout.burdens().groupsOn(server).stream().allMatch(Balancer::isSettled);

@@ -7,7 +7,7 @@ import org.harbinger.index.calls.Service;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /**
- * Carries heartbeats to the map's leader, as long as that answers them. A server that it hears and cannot reach would be
+ * Carries heartbeats to the metadata leader, as long as that answers them. A server that it hears and cannot reach would be
  * given work that never arrives. So such a server only pings it, and comes to count as down. Thread-safe.
  */
 final class HeartbeatLine {

@@ -7,16 +7,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Entry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.runtime.Clock;
 
 /**
- * The heartbeats that the map's leader has received in one unbroken spell of leading. Silence counts only from the
+ * The heartbeats that the metadata leader has received in one unbroken spell of leading. Silence counts only from the
  * start of the spell, so a leader that is new, or was paused, declares nobody dead at once. For one thread.
  */
 final class Heartbeats {
@@ -27,7 +27,7 @@ final class Heartbeats {
     private final long startNanos;
     private final Map<String, Heard> heard = new TreeMap<>();
 
-    /** When each server was first found in the map. One that has just joined has had no time to be heard. */
+    /** When each server was first found in the metadata. One that has just joined has had no time to be heard. */
     private final Map<String, Long> knownSinceNanos = new TreeMap<>();
 
     private record Heard(Heartbeat heartbeat, long atNanos) {}

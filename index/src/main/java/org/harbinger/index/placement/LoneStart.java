@@ -7,11 +7,11 @@ import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Watch;
-import org.harbinger.index.map.wire.WatchReply;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Watch;
+import org.harbinger.index.metadata.wire.WatchReply;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,33 +26,33 @@ public final class LoneStart {
     private static final long LOOK_NANOS = 200_000_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-    /** Asks for no changes, since another history's must not get into this server's copy of the map. */
+    /** Asks for no changes, since another history's must not get into this server's copy of the metadata. */
     private static final Watch QUESTION =
             Watch.newBuilder().setVersion(Long.MAX_VALUE).build();
 
     private final Rpc rpc;
     private final Roster roster;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private @Nullable CompletableFuture<Void> listened;
 
-    public LoneStart(Cluster cluster, MapCache map) {
+    public LoneStart(Cluster cluster, MetadataCache metadata) {
         this.rpc = cluster.rpc();
         this.roster = cluster.roster();
-        this.map = map;
+        this.metadata = metadata;
     }
 
-    /** Completes once the map's witnesses may be named, which is at once unless this server started alone. */
+    /** Completes once the metadata's witnesses may be named, which is at once unless this server started alone. */
     synchronized CompletableFuture<Void> listen() {
         if (listened == null) {
             listened = isAlone()
-                    ? Futures.after(map.loop(), MapWatch.LISTEN_NANOS).thenRun(this::lookLater)
+                    ? Futures.after(metadata.loop(), MetadataWatch.LISTEN_NANOS).thenRun(this::lookLater)
                     : Futures.done();
         }
         return listened;
     }
 
     private void lookLater() {
-        map.loop().schedule(LOOK_NANOS, () -> {
+        metadata.loop().schedule(LOOK_NANOS, () -> {
             if (isAlone()) {
                 Futures.each(
                                 rpc.addresses().keySet().stream()
@@ -64,13 +64,13 @@ public final class LoneStart {
         });
     }
 
-    /** A server is entered in the map before it is given a replica of it. So a stranger that has one is of another history. */
+    /** A server is entered in the metadata before it is given a replica of it. So a stranger that has one is of another history. */
     private CompletableFuture<Void> question(String stranger) {
-        return rpc.call(stranger, Service.WATCH_MAP.number(), QUESTION.toByteString(), TIMEOUT)
+        return rpc.call(stranger, Service.WATCH_METADATA.number(), QUESTION.toByteString(), TIMEOUT)
                 .thenApply(reply -> Futures.parse(WatchReply.parser(), reply))
                 .thenAccept(reply -> {
                     // One of an earlier epoch belongs to a cluster that a forced recovery has left behind.
-                    if (reply.getMapVotersCount() > 0
+                    if (reply.getMetadataVotersCount() > 0
                             && reply.getEpoch() >= roster.epoch()
                             && isAlone()
                             && isStranger(stranger)) {
@@ -84,11 +84,11 @@ public final class LoneStart {
     }
 
     private boolean isAlone() {
-        return map.topology().servers().size() == 1;
+        return metadata.topology().servers().size() == 1;
     }
 
     private boolean isStranger(String server) {
-        Topology known = map.topology();
+        Topology known = metadata.topology();
         return known.server(server) == null && known.removedServer(server) == null;
     }
 }

@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.harbinger.cluster.Replicas;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
  * Evens out the burdens in a draft, by giving groups of the heaviest servers to the lightest. Every copy that a move makes must

@@ -4,14 +4,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /**
  * The part of the {@link Controller}'s round that looks at every group. It works on immutable inputs, so it can run in the background.
- * Each spell of leading the map has its own planner, whose rounds follow one another.
+ * Each spell of leading the metadata has its own planner, whose rounds follow one another.
  */
 final class PlacementPlanner {
     private final QueryRates rates = new QueryRates();
@@ -32,8 +32,8 @@ final class PlacementPlanner {
             long nowNanos) {}
 
     /**
-     * @param changes to be written into the map
-     * @param unsettled the groups that are not yet as the map wants them, and so may need a task
+     * @param changes to be written into the metadata
+     * @param unsettled the groups that are not yet as the metadata wants them, and so may need a task
      */
     record Plan(List<Entry> changes, Map<GroupEntry, GroupLoad> unsettled) {}
 

@@ -12,7 +12,7 @@ import org.harbinger.index.placement.wire.ReplicaReport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each group's rate of queries, averaged over about two minutes by the map's leader. The sum of the replicas' own averages is wrong
+ * Each group's rate of queries, averaged over about two minutes by the metadata leader. The sum of the replicas' own averages is wrong
  * for that long after a move, since a new replica starts from nothing, and the balancer would answer that with further moves. So
  * it is only where a new leader starts from.
  *

@@ -10,8 +10,8 @@ import org.harbinger.cluster.GroupStatus;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.MapWatch;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.MetadataWatch;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.harbinger.index.placement.wire.ReplicaReport;
 import org.harbinger.index.shard.FieldFaults;
@@ -22,7 +22,7 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 
 /**
- * Describes this server's replicas: to the map's leader every second, and to any server that asks. While one of its
+ * Describes this server's replicas: to the metadata leader every second, and to any server that asks. While one of its
  * shards is too large it reports more often, since a bulk load can double a shard in a second. It also
  * reports as soon as its heap is full.
  */
@@ -44,8 +44,8 @@ public final class Reporter {
     private final Rpc rpc;
     private final HeartbeatLine line;
     private final Replicas replicas;
-    private final MapCache map;
-    private final MapWatch watch;
+    private final MetadataCache metadata;
+    private final MetadataWatch watch;
     private final long startedNanos;
     private final long heapBytes;
     private final int cores;
@@ -89,15 +89,15 @@ public final class Reporter {
         }
     }
 
-    public Reporter(Host host, Rpc rpc, Replicas replicas, MapCache map, MapWatch watch) {
+    public Reporter(Host host, Rpc rpc, Replicas replicas, MetadataCache metadata, MetadataWatch watch) {
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
         this.cores = host.queryLoops().size();
-        this.loop = map.loop();
+        this.loop = metadata.loop();
         this.rpc = rpc;
         this.line = new HeartbeatLine(rpc);
         this.replicas = replicas;
-        this.map = map;
+        this.metadata = metadata;
         this.watch = watch;
         this.startedNanos = clock.monotonicNanos();
     }
@@ -115,12 +115,12 @@ public final class Reporter {
 
     private void beat() {
         Heartbeat heartbeat = report();
-        Abdication.ifDown(rpc.self(), map.topology(), replicas);
+        LeadershipTransfer.ifDown(rpc.self(), metadata.topology(), replicas);
         String leader = watch.leader();
         if (leader != null) {
             line.send(leader, heartbeat);
         }
-        if (SplitPolicy.wantsSplit(heartbeat, map.topology().settings())) {
+        if (SplitPolicy.wantsSplit(heartbeat, metadata.topology().settings())) {
             loop.schedule(URGENT_PERIOD_NANOS, this::beat);
         } else if (HeapBudget.isNearlyFull(heartbeat.getHeapShare(), heapBytes)) {
             watchHeap(heartbeat, PERIOD_NANOS);

@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.harbinger.cluster.Replicas;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /**

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.GroupEntry;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,16 +7,16 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.calls.Patience;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.MapCache;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.shard.wire.Activate;
 import org.harbinger.index.shard.wire.Adopt;
 import org.harbinger.index.shard.wire.Applied;
@@ -34,12 +34,12 @@ import org.slf4j.LoggerFactory;
  * Moves the upper part of a shard, the parent, to a new group, the child.
  *
  * <ol>
- *   <li>The child is created empty, and its range is fixed in the map. Until then the split may be abandoned; from then
+ *   <li>The child is created empty, and its range is fixed in the metadata. Until then the split may be abandoned; from then
  *       on it only goes forward.
  *   <li>The parent seals the range: it still answers for it, but changes and probes nothing there.
  *   <li>The child adopts the sealed state a piece at a time, the parent drops it, and only then is the child activated. So no sensor ever
  *       has two live ledgers, and a query finds it throughout.
- *   <li>The map gives the range to the child.
+ *   <li>The metadata gives the range to the child.
  * </ol>
  *
  * Every step is safe to repeat, so an interrupted split is simply run again.
@@ -58,13 +58,13 @@ public final class Split {
     private static final String BUSY = "its servers are busy with other splits";
 
     private final GroupTasks tasks;
-    private final MapCache map;
+    private final MetadataCache metadata;
     private final ShardCalls shards;
     private final SplitTurns turns = new SplitTurns();
 
-    Split(GroupTasks tasks, MapCache map, ShardCalls shards) {
+    Split(GroupTasks tasks, MetadataCache metadata, ShardCalls shards) {
         this.tasks = tasks;
-        this.map = map;
+        this.metadata = metadata;
         this.shards = shards;
     }
 
@@ -99,7 +99,7 @@ public final class Split {
         }
         List<String> servers = serversOf(seen, child);
         if (!turns.isFree(seen, child.getId(), servers, 0)) {
-            return CompletableFuture.failedFuture(Patience.notYet(BUSY));
+            return CompletableFuture.failedFuture(RetryDeadline.notYet(BUSY));
         }
         return shards.read(parent.getId(), ShardRead.newBuilder().setCut(true))
                 .thenCompose(reply -> {
@@ -114,14 +114,14 @@ public final class Split {
                         return abandon(seen, child).thenApply(_ -> true);
                     }
                     if (!turns.tryTake(
-                            map.topology(),
+                            metadata.topology(),
                             child.getId(),
                             servers,
                             reply.getInfo().getSensors())) {
-                        throw Patience.notYet(BUSY);
+                        throw RetryDeadline.notYet(BUSY);
                     }
                     return tasks.createReplicas(child)
-                            .thenCompose(_ -> map.write(seen, List.of(Entries.of(ready))))
+                            .thenCompose(_ -> metadata.write(seen, List.of(Entries.of(ready))))
                             .thenApply(_ -> true);
                 })
                 .whenComplete((_, failure) -> endTurnAfter(failure, child));
@@ -129,8 +129,8 @@ public final class Split {
 
     /** Does the other steps. */
     CompletableFuture<Topology> finish(GroupEntry child) {
-        if (isMisplaced(map.topology(), child.getId())) {
-            return map.edit(seen -> isMisplaced(seen, child.getId()) ? deletion(child) : List.of());
+        if (isMisplaced(metadata.topology(), child.getId())) {
+            return metadata.edit(seen -> isMisplaced(seen, child.getId()) ? deletion(child) : List.of());
         }
         long parent = child.getShard().getParent();
         long atCell = child.getShard().getFromCell();
@@ -142,7 +142,7 @@ public final class Split {
                 .thenCompose(_ -> shards.submit(parent, drop(child)))
                 .thenCompose(dropped ->
                         shards.submit(child.getId(), activate(dropped.getInfo().getChange())))
-                .thenCompose(active -> map.edit(seen -> handOver(seen, child.getId()))
+                .thenCompose(active -> metadata.edit(seen -> handOver(seen, child.getId()))
                         .thenApply(topology -> {
                             LOG.info(
                                     "Shard {} of {} gave {} sensors to new shard {}",
@@ -169,7 +169,7 @@ public final class Split {
                         .thenCompose(atChild -> {
                             turns.take(
                                     child.getId(),
-                                    serversOf(map.topology(), child),
+                                    serversOf(metadata.topology(), child),
                                     atParent.getInfo().getSensors());
                             return atChild.hasPiece() ? fill(child, atChild.getPiece()) : Futures.done();
                         }));
@@ -204,7 +204,7 @@ public final class Split {
                 && part.getToCell() == whole.getToCell();
     }
 
-    /** Whether the map has promised a child a range that is not its parent's to give, which would make ranges overlap. */
+    /** Whether the metadata has promised a child a range that is not its parent's to give, which would make ranges overlap. */
     private static boolean isMisplaced(Topology seen, long childId) {
         GroupEntry child = seen.group(childId);
         GroupEntry parent = child == null ? null : seen.group(child.getShard().getParent());
@@ -221,15 +221,15 @@ public final class Split {
                 return CompletableFuture.completedFuture(reply);
             }
             if (pollsLeft == 0) {
-                throw Patience.notYet("a shard is not ready for the next step of its split");
+                throw RetryDeadline.notYet("a shard is not ready for the next step of its split");
             }
-            return Futures.after(map.loop(), POLL_NANOS).thenCompose(_ -> poll(step, ready, pollsLeft - 1));
+            return Futures.after(metadata.loop(), POLL_NANOS).thenCompose(_ -> poll(step, ready, pollsLeft - 1));
         });
     }
 
     /**
      * A parent that is sealed already, for a child that was then lost with all its replicas, keeps that cut. A cut that
-     * {@link Presplit} asked for is taken unless it could split off too many. 0 if the parent covers more than the map says.
+     * {@link Presplit} asked for is taken unless it could split off too many. 0 if the parent covers more than the metadata says.
      */
     private static long cutOf(ShardReply parent, long toCell, long asked) {
         ShardInfo info = parent.getInfo();
@@ -248,7 +248,7 @@ public final class Split {
             return Command.newBuilder().setAdopt(Adopt.newBuilder().setPiece(atParent.getPiece()));
         }
         // The range was dropped, so the child has adopted it and ignores this, unless a forced recovery emptied it.
-        return GroupTasks.open(map.topology(), child.getShard());
+        return GroupTasks.open(metadata.topology(), child.getShard());
     }
 
     private static List<Entry> handOver(Topology seen, long childId) {
@@ -273,7 +273,7 @@ public final class Split {
     }
 
     private CompletableFuture<Boolean> abandon(Topology seen, GroupEntry child) {
-        return Futures.discard(map.write(seen, deletion(child))).thenApply(_ -> false);
+        return Futures.discard(metadata.write(seen, deletion(child))).thenApply(_ -> false);
     }
 
     private static List<Entry> deletion(GroupEntry child) {

@@ -3,9 +3,9 @@ package org.harbinger.index.placement;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 
 /** Decides which shards to split, and adds their new halves to a draft. {@link Split} carries that out. */

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 
 /**
  * Keeps a server to one split of a large shard at a time, or a few of small ones. Each holds copies of its shard on the
@@ -19,8 +19,8 @@ final class SplitTurns {
     private final Map<Long, Turn> byChild = new HashMap<>();
 
     /** Whether a shard of this size may begin to split now, on these servers. */
-    synchronized boolean isFree(Topology map, long child, Collection<String> servers, int sensors) {
-        byChild.keySet().removeIf(id -> id == child || !Split.isUnfinished(map.group(id)));
+    synchronized boolean isFree(Topology metadata, long child, Collection<String> servers, int sensors) {
+        byChild.keySet().removeIf(id -> id == child || !Split.isUnfinished(metadata.group(id)));
         return servers.stream().allMatch(server -> {
             long busy = byChild.values().stream()
                     .filter(turn -> turn.servers.contains(server))
@@ -31,8 +31,8 @@ final class SplitTurns {
     }
 
     /** Takes a turn if one {@linkplain #isFree is free}. It ends with the split. */
-    synchronized boolean tryTake(Topology map, long child, Collection<String> servers, int sensors) {
-        boolean free = isFree(map, child, servers, sensors);
+    synchronized boolean tryTake(Topology metadata, long child, Collection<String> servers, int sensors) {
+        boolean free = isFree(metadata, child, servers, sensors);
         if (free) {
             take(child, servers, sensors);
         }

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Zones;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.GroupEntry;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
 
 /**
  * How many voters each group should have: five, or as many as there are servers, and never fewer than three. The settings
@@ -49,7 +49,7 @@ public final class VoterPolicy {
         });
     }
 
-    /** How many voters the map's entry for a group asks for, or would if there were three servers. */
+    /** How many voters the metadata's entry for a group asks for, or would if there were three servers. */
     static int plannedFor(GroupEntry group) {
         return Math.max(Replicas.SMALLEST_SIZE, group.getWantedCount());
     }

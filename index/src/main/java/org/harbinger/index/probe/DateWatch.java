@@ -53,7 +53,7 @@ final class DateWatch {
         return wentBack || lostTrack || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
     }
 
-    /** The shard may have had no leader since an earlier loss. One that has dated a word since then has dealt with it. */
+    /** The shard may have had no leader since an earlier loss. One that has dated an observation since then has dealt with it. */
     private boolean findsLossOfTrack(long leadMillis) {
         OptionalLong lossNanos = clock.lostTrackNanos();
         if (lossNanos.equals(knownLossNanos)) {

@@ -37,7 +37,7 @@ final class GatewayLink {
     private static final long CROWDED_MILLIS = 10_000;
 
     /** Most sensors have answered by then, and it leaves the network half of the time before a gateway seems silent. */
-    private static final int PATIENCE_MILLIS = 400;
+    private static final int TIMEOUT_MILLIS = 400;
 
     private static final double QUIET_LOAD = 0.5;
     private static final int QUIET_PROBES = 2;
@@ -47,7 +47,7 @@ final class GatewayLink {
     /** With ids of the greatest length, a request then stays under a gateway's limit. Others are told at a later watch. */
     private static final int MOST_SETTLED_IN_A_WATCH = 6_000;
 
-    /** By then a map that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
+    /** By then metadata that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
     private static final long GONE_MILLIS = 300_000;
 
     private static final int MARKS = 1 << 16;
@@ -63,7 +63,7 @@ final class GatewayLink {
     private final AtomicLong nonces;
     private final Clock clock;
     private final GatewayMeter meter;
-    private final RushWatch rushes = new RushWatch();
+    private final CusumDetector rushes = new CusumDetector();
     /** Null also if it has no address. */
     private @Nullable Gateway gateway;
     /** Whether it is paused, or only pushes. */
@@ -96,7 +96,7 @@ final class GatewayLink {
         this.unregisteredSinceMillis = nowMillis;
     }
 
-    /** Takes the gateway's entry in the map, or null if the map has none. */
+    /** Takes the gateway's entry in the metadata, or null if the metadata has none. */
     void configure(@Nullable Gateway entry, long nowMillis) {
         closed = entry != null && (entry.paused() || !entry.relays());
         Gateway relay = entry != null && entry.relays() ? entry : null;
@@ -271,7 +271,7 @@ final class GatewayLink {
     /** Those who share a busy gateway need its count at once. From a quiet one, that can come with the outcome. */
     void send(List<Probe> probes, long nowMillis) {
         boolean quiet = probes.size() <= QUIET_PROBES && meter.load(nowMillis) < QUIET_LOAD;
-        send(Request.newBuilder().addAllProbes(probes).setPatienceMs(quiet ? PATIENCE_MILLIS : 0), nowMillis);
+        send(Request.newBuilder().addAllProbes(probes).setPatienceMs(quiet ? TIMEOUT_MILLIS : 0), nowMillis);
     }
 
     private void send(Request.Builder request, long nowMillis) {

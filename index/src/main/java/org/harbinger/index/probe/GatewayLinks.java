@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.harbinger.core.table.SensorTable;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
@@ -15,7 +15,7 @@ import org.harbinger.protocol.wire.Watch;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
-/** One leader's links to gateways, made on first use and kept in step with the map. Only the group's loop may use it. */
+/** One leader's links to gateways, made on first use and kept in step with the metadata. Only the group's loop may use it. */
 final class GatewayLinks {
     /** A sensor that reports to a sleeping gateway gives its arm up, once its repeats have gone unheard for about this long. */
     private static final long LEAST_SLEEP_MILLIS = 30_000;
@@ -30,7 +30,7 @@ final class GatewayLinks {
     /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
     private final List<@Nullable GatewayLink> byNumber = new ArrayList<>();
 
-    private long mapVersion = -1;
+    private long metadataVersion = -1;
 
     GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology, Clock clock) {
         this.clock = clock;
@@ -40,11 +40,11 @@ final class GatewayLinks {
         this.topology = topology;
     }
 
-    void followMap(long nowMillis) {
-        Topology map = topology.get();
-        if (map.version() != mapVersion) {
-            mapVersion = map.version();
-            byId.values().forEach(link -> link.configure(map.gateway(link.id()), nowMillis));
+    void followMetadata(long nowMillis) {
+        Topology metadata = topology.get();
+        if (metadata.version() != metadataVersion) {
+            metadataVersion = metadata.version();
+            byId.values().forEach(link -> link.configure(metadata.gateway(link.id()), nowMillis));
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.harbinger.api.Reading;
 import org.harbinger.cluster.Group;
-import org.harbinger.core.search.Vouch;
+import org.harbinger.core.search.LeaderTimestamp;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.wire.Applied;
@@ -98,14 +98,15 @@ final class LeaderTerm {
 
     /** Shard time now, or null unless this term is open. Any thread. */
     @Nullable
-    Vouch vouch() {
+    LeaderTimestamp timestamp() {
         Start from = start;
         if (from == null) {
             return null;
         }
         long nowNanos = clock.monotonicNanos();
         long expiredTickMillis = from.tickMillisAt(clock.expiredThroughNanos() - Reading.VERIFIED_NANOS);
-        return new Vouch(from.tickMillisAt(nowNanos), Math.max(from.termStartMillis, expiredTickMillis + 1), nowNanos);
+        return new LeaderTimestamp(
+                from.tickMillisAt(nowNanos), Math.max(from.termStartMillis, expiredTickMillis + 1), nowNanos);
     }
 
     /** Commits an entry with a tick that was read in this task, and gives the number of each of its charges. */

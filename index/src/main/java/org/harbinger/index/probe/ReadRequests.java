@@ -23,14 +23,15 @@ public final class ReadRequests implements Rpc.Handler {
     private record Addressed(String server, ReadsReply reply) {}
 
     private final Rpc rpc;
-    private final Beat beat;
+    private final BatchTimer batchTimer;
     private final Function<AskReads, CompletableFuture<ReadsReply>> leaders;
     private final Batcher<Addressed> replies;
 
     /** {@code leaders} fails an ask for a shard that this server does not lead. */
-    public ReadRequests(Rpc rpc, Loop loop, Beat beat, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
+    public ReadRequests(
+            Rpc rpc, Loop loop, BatchTimer batchTimer, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
         this.rpc = rpc;
-        this.beat = beat;
+        this.batchTimer = batchTimer;
         this.leaders = leaders;
         this.replies = new Batcher<>(loop, REPLY_GAP_NANOS, this::send);
     }
@@ -47,7 +48,7 @@ public final class ReadRequests implements Rpc.Handler {
             });
         }
         // The receipt leaves along with the beat's entries.
-        return CompletableFuture.supplyAsync(() -> ByteString.EMPTY, beat);
+        return CompletableFuture.supplyAsync(() -> ByteString.EMPTY, batchTimer);
     }
 
     private void send(List<Addressed> ready) {

@@ -26,7 +26,7 @@ import org.harbinger.protocol.wire.Result;
  */
 final class Settlement {
     /** How long our own probe may take to be answered. */
-    private static final long OUTCOME_PATIENCE_MILLIS = 10_000;
+    private static final long OUTCOME_TIMEOUT_MILLIS = 10_000;
 
     /** An open charge being watched since a moment and a request. {@code sent} if its probe is this leader's. */
     private record Watched(long seq, long sinceMillis, long nonce, boolean sent) {}
@@ -106,7 +106,7 @@ final class Settlement {
             watched.put(id, open);
         }
         // Waiting out the deadline also covers an old process that lives on at the gateway's former address.
-        if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_PATIENCE_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
+        if (nowMillis - open.sinceMillis < (open.sent ? OUTCOME_TIMEOUT_MILLIS : GatewayLink.PROBE_LIFE_MILLIS)) {
             return;
         }
         if (link.hasSettled(charge, open.nonce) || link.isGone(nowMillis)) {

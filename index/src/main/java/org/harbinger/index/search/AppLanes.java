@@ -18,7 +18,7 @@ import org.harbinger.runtime.Loop;
  */
 final class AppLanes {
     /** Work that has waited this long is refused as an overload. */
-    private static final long PATIENCE_NANOS = 2_000_000_000;
+    private static final long TIMEOUT_NANOS = 2_000_000_000;
 
     private final Executor threads;
     private final Clock clock;
@@ -40,7 +40,7 @@ final class AppLanes {
     <T> CompletableFuture<T> run(String app, Supplier<T> work, Loop loop) {
         long queuedNanos = clock.monotonicNanos();
         Supplier<T> unlessLate = () -> {
-            if (clock.monotonicNanos() - queuedNanos > PATIENCE_NANOS) {
+            if (clock.monotonicNanos() - queuedNanos > TIMEOUT_NANOS) {
                 throw Refusal.overloaded();
             }
             return work.get();

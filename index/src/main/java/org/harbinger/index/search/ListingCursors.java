@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.Cursor;
 import org.harbinger.index.search.wire.Pin;
 import org.harbinger.index.search.wire.Pins;
@@ -17,7 +17,7 @@ import org.harbinger.index.search.wire.Pins;
  * are many their name in the {@link PinStore}, so any server can go on. A name is given only once others have the pins, since this
  * server may just have been cut off, alone or not.
  */
-record ListingCursors(PinStore store, Query query, Topology topology, Gathering gathering) {
+record ListingCursors(PinStore store, Query query, Topology topology, QueryExecution execution) {
     private static final int MOST_PINS_IN_CURSOR = 8;
     private static final int MOST_MOVER_BYTES_IN_CURSOR = 2_000;
     /** Beyond that they are kept with the pins, and each takes a bit of the cursor. */
@@ -32,18 +32,18 @@ record ListingCursors(PinStore store, Query query, Topology topology, Gathering 
     private static final Duration FULL_KEEPER_WAIT = Duration.ofSeconds(2);
 
     /** The start of a listing: the totals of its first look, and the change that each shard showed. */
-    static Cursor pin(Census census) {
-        if (census.repeats().size() > MOST_MOVERS) {
+    static Cursor pin(ScopeSnapshot snapshot) {
+        if (snapshot.repeats().size() > MOST_MOVERS) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,
                     "too many sensors in this area are moving to list it in pages; try again shortly");
         }
         Cursor.Builder cursor = Cursor.newBuilder()
-                .setTotals(PartCodec.totals(census.counts(), census.expectedMatches()))
-                .setIncomplete(!census.complete())
-                .addAllUnlistedMovers(census.repeats())
-                .addAllListedMovers(census.staleCopies());
-        for (ShardPart part : census.parts().all()) {
+                .setTotals(PartCodec.totals(snapshot.counts(), snapshot.expectedMatches()))
+                .setIncomplete(!snapshot.complete())
+                .addAllUnlistedMovers(snapshot.repeats())
+                .addAllListedMovers(snapshot.staleCopies());
+        for (ShardPart part : snapshot.parts().all()) {
             if (part.counts().inScope() > 0) {
                 cursor.addPins(Pin.newBuilder()
                         .setFromCell(part.fromCell())
@@ -73,8 +73,8 @@ record ListingCursors(PinStore store, Query query, Topology topology, Gathering 
                 MOST_PINS_IN_CURSOR, 2 * topology.shardsOf(query.kind()).size());
         Refusal.require(cursor.getPinsCount() <= mostPins, "cursor", "names too many shards");
         if (cursor.hasKeptPins()) {
-            gathering.await(
-                    store.find(cursor.getKeptPins(), gathering.loop()),
+            execution.await(
+                    store.find(cursor.getKeptPins(), execution.loop()),
                     kept -> then.accept(Cursors.unfolded(cursor, kept)));
         } else {
             then.accept(cursor);
@@ -107,14 +107,14 @@ record ListingCursors(PinStore store, Query query, Topology topology, Gathering 
         Cursor.Builder shortened = whole.toBuilder().clearPins();
         Pins kept = Pins.newBuilder()
                 .addAllPins(allPins)
-                .setApp(gathering.app())
+                .setApp(execution.app())
                 .addAllMovers(manyMovers ? Cursors.foldMovers(shortened) : List.of())
                 .build();
         boolean fits = whole.getSerializedSize() <= MOST_BYTES_IN_LONG_CURSOR;
         boolean needsKeeper = !fits && !whole.getIncomplete();
         Duration wait = needsKeeper ? FULL_KEEPER_WAIT : BRIEF_KEEPER_WAIT;
-        gathering.await(
-                store.keep(kept, QueryRelay.holdersOf(query, topology), !fits, wait, gathering.loop()), receipt -> {
+        execution.await(
+                store.keep(kept, QueryRelay.holdersOf(query, topology), !fits, wait, execution.loop()), receipt -> {
                     if (needsKeeper && !receipt.isSafe()) {
                         throw new Refusal(
                                 Refusal.Code.UNAVAILABLE, "no other server could go on with this listing; try another");

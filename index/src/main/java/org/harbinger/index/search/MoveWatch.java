@@ -10,16 +10,16 @@ final class MoveWatch {
     /** A query that is still in doubt after so many looks says that it is incomplete. */
     static final int MOST_LOOKS = 5;
 
-    private final Gathering gathering;
+    private final QueryExecution execution;
     private final Set<String> seen = new HashSet<>();
 
-    MoveWatch(Gathering gathering) {
-        this.gathering = gathering;
+    MoveWatch(QueryExecution execution) {
+        this.execution = execution;
     }
 
-    /** The time since {@link Gathering#nowWithSuspendsNanos}, with slack for clocks that run at different rates. */
+    /** The time since {@link QueryExecution#nowWithSuspendsNanos}, with slack for clocks that run at different rates. */
     long nanosSince(long startedNanos) {
-        return (gathering.nowWithSuspendsNanos() - startedNanos) * 101 / 100;
+        return (execution.nowWithSuspendsNanos() - startedNanos) * 101 / 100;
     }
 
     /** Call it once for each look. Moves that end outside the area do not matter. */

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.api.Query;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.Cursor;
 import org.harbinger.index.search.wire.PagePosition;
 import org.harbinger.index.search.wire.Pin;
@@ -16,22 +16,22 @@ import org.harbinger.index.search.wire.Pin;
  * <p>A later page of a circle searches only a ring: outwards from the page before, over a little more area than that
  * took, and wider if that does not fill it. Otherwise every page would cost as much as the whole circle.
  */
-final class PageFetcher implements Gathering.Look {
+final class PageFetcher implements QueryExecution.Look {
     private static final double RING_SLACK = 1.5;
     private static final double RING_GROWTH = 4;
 
     private final Query query;
     private final Topology topology;
-    private final Gathering gathering;
+    private final QueryExecution execution;
     private final Cursor cursor;
     private final List<Pin> pins;
     /** What nobody answered for in a narrower ring. Asking again would cost a timeout for each ring. */
     private List<ShardPart> lost = List.of();
 
-    PageFetcher(Query query, Topology topology, Gathering gathering, Cursor cursor, List<Pin> pins) {
+    PageFetcher(Query query, Topology topology, QueryExecution execution, Cursor cursor, List<Pin> pins) {
         this.query = query;
         this.topology = topology;
-        this.gathering = gathering;
+        this.execution = execution;
         this.cursor = cursor;
         this.pins = pins;
     }
@@ -49,7 +49,7 @@ final class PageFetcher implements Gathering.Look {
     private void fetchRing(double ringSquareMeters, Consumer<List<ShardPart>> then) {
         PagePosition after = cursor.hasAfter() ? cursor.getAfter() : null;
         Query ring = narrowed(cursor.getAfter(), ringSquareMeters);
-        Round round = Page.round(gathering, query, query.limit(), all -> {
+        Round round = Page.round(execution, query, query.limit(), all -> {
             long found = all.stream()
                     .mapToLong(part -> (long) part.rows().size() + part.rowsLeft())
                     .sum();
@@ -61,7 +61,7 @@ final class PageFetcher implements Gathering.Look {
             lost = all.stream()
                     .filter(part -> part.standing() == ShardPart.Standing.MISSING)
                     .toList();
-            gathering.forgetRows();
+            execution.forgetRows();
             fetchRing(RING_GROWTH * ringSquareMeters, then);
         });
         Cells.Footprint reach = ring.equals(query) ? null : new Cells.Footprint(ring.area());
@@ -74,7 +74,7 @@ final class PageFetcher implements Gathering.Look {
                 if (isLost(range)) {
                     round.add(ShardPart.without(ShardPart.Standing.MISSING, range.fromCell(), range.toCell()));
                 } else {
-                    gathering.fetch(round, ring, range, query.limit(), pin.getChange(), after, 0);
+                    execution.fetch(round, ring, range, query.limit(), pin.getChange(), after, 0);
                 }
             }
         }

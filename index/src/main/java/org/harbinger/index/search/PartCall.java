@@ -13,19 +13,19 @@ final class PartCall extends ReplicaCall<ShardPart> {
     static final long REPLY_MILLIS = 4_000;
 
     private final PartRequest request;
-    private final Gathering gathering;
+    private final QueryExecution execution;
 
-    PartCall(PeerLinks peers, PartRequest request, List<String> members, Gathering gathering) {
+    PartCall(PeerLinks peers, PartRequest request, List<String> members, QueryExecution execution) {
         super(
                 peers,
                 members,
-                gathering.job(),
+                execution.job(),
                 Service.PART,
                 request.query(),
                 0,
-                Math.min(request.waitLeftMillis() + REPLY_MILLIS, gathering.patienceLeftNanos() / 1_000_000));
+                Math.min(request.waitLeftMillis() + REPLY_MILLIS, execution.timeoutLeftNanos() / 1_000_000));
         this.request = request;
-        this.gathering = gathering;
+        this.execution = execution;
     }
 
     CompletableFuture<ShardPart> send() {
@@ -70,7 +70,7 @@ final class PartCall extends ReplicaCall<ShardPart> {
 
     @Override
     protected void stranded() {
-        if (gathering.isOverdue()) {
+        if (execution.isOverdue()) {
             giveUp();
         }
     }

@@ -32,7 +32,7 @@ final class PartCodec {
                 .setDemandShare(request.demandShare())
                 .setApp(request.app())
                 .setAsker(request.asker())
-                .setMapVersion(request.mapVersion())
+                .setMetadataVersion(request.metadataVersion())
                 .setFieldBits(request.query().projection().fieldBits())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
@@ -51,7 +51,7 @@ final class PartCodec {
                 ask.getDemandShare(),
                 ask.getApp(),
                 ask.getAsker(),
-                ask.getMapVersion(),
+                ask.getMetadataVersion(),
                 ask.getOnlyIdsList());
     }
 

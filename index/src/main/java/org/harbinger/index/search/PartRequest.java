@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param demandShare this shard's part of the query's weight; 0 if it has been counted already
  * @param app whose demand it is
  * @param asker the query's number in {@link RecentRefusals}
- * @param mapVersion that of the map that the query goes by
+ * @param metadataVersion that of the metadata that the query goes by
  * @param onlyIds unless empty, the scope is cut down to these
  */
 record PartRequest(
@@ -31,7 +31,7 @@ record PartRequest(
         float demandShare,
         String app,
         int asker,
-        long mapVersion,
+        long metadataVersion,
         List<String> onlyIds) {
     static final int NOW = -1;
 
@@ -48,7 +48,7 @@ record PartRequest(
                 demandShare,
                 app,
                 asker,
-                mapVersion,
+                metadataVersion,
                 onlyIds);
     }
 
@@ -65,7 +65,7 @@ record PartRequest(
                 demandShare,
                 app,
                 asker,
-                mapVersion,
+                metadataVersion,
                 onlyIds);
     }
 }

@@ -72,7 +72,7 @@ final class PeerLinks {
         private final String server;
 
         private PeerLink(View view, String server) {
-            super(view.caller, USUAL_PATIENCE_NANOS);
+            super(view.caller, USUAL_TIMEOUT_NANOS);
             this.loop = view.loop;
             this.server = server;
         }

@@ -14,8 +14,8 @@ import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.search.LateMatches;
 import org.harbinger.core.search.ShardSearch;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 
 /**
  * Answers a {@code top} query. The shard that holds the centre goes first, and the others are asked only within the
@@ -25,7 +25,7 @@ final class Ranking {
     private final Coordinator coordinator;
     private final Query query;
     private final Topology topology;
-    private final Gathering gathering;
+    private final QueryExecution execution;
     private final MoveWatch moves;
     /** How many looks may have missed a sensor that was changing shards. */
     private int doubted;
@@ -34,17 +34,17 @@ final class Ranking {
     private long startedNanos;
     private Area deciding;
 
-    Ranking(Coordinator coordinator, Query query, Topology topology, Gathering gathering) {
+    Ranking(Coordinator coordinator, Query query, Topology topology, QueryExecution execution) {
         this.coordinator = coordinator;
         this.query = query;
         this.topology = topology;
-        this.gathering = gathering;
-        this.moves = new MoveWatch(gathering);
+        this.execution = execution;
+        this.moves = new MoveWatch(execution);
         this.deciding = query.area();
     }
 
     void start() {
-        gathering.settle(this::look, this::finish);
+        execution.settle(this::look, this::finish);
     }
 
     private void finish(List<ShardPart> all) {
@@ -55,7 +55,7 @@ final class Ranking {
             return;
         }
         Rows rows = best(all);
-        gathering.finish(coordinator.answer(
+        execution.finish(coordinator.answer(
                 rows.counts(),
                 PartMaker.expectedMatches(rows),
                 rows,
@@ -65,32 +65,32 @@ final class Ranking {
     }
 
     private void look(Consumer<List<ShardPart>> then) {
-        startedNanos = gathering.nowWithSuspendsNanos();
+        startedNanos = execution.nowWithSuspendsNanos();
         float weight = doubted == 0 ? 1 : 0;
         Area.Point anchor = query.area().anchor();
         if (anchor == null || !query.area().hasDistances()) {
-            gathering.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), weight);
+            execution.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), weight);
             return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.of(anchor.lat(), anchor.lon()));
-        Round atHome = new Round(gathering, first -> {
+        Round atHome = new Round(execution, first -> {
             Query nearer = narrowed(best(first));
             deciding = nearer.area();
             Round around = round(then);
             first.forEach(around::add);
             for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
                 if (range.group() != home.group()) {
-                    gathering.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, weight);
+                    execution.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, weight);
                 }
             }
             around.done();
         });
-        gathering.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, weight);
+        execution.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, weight);
         atHome.done();
     }
 
     private Round round(Consumer<List<ShardPart>> then) {
-        return new Round(gathering, query.limit(), current -> best(current, Set.of()), then);
+        return new Round(execution, query.limit(), current -> best(current, Set.of()), then);
     }
 
     private Query narrowed(Rows found) {

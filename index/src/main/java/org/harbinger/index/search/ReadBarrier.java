@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class ReadBarrier {
     /** The longest that a read waits while a quorum still answers. An election takes much less. */
-    static final long PATIENCE_MILLIS = 3_500;
+    static final long TIMEOUT_MILLIS = 3_500;
 
     /** A leader is late after twice its usual time, and this much. */
     private static final long LEADER_LATE_NANOS = 5_000_000;
@@ -78,18 +78,18 @@ abstract class ReadBarrier {
      */
     final void await(long waitNanos, long mostNanos) {
         listener.barrier = this;
-        long patienceNanos = Math.min(PATIENCE_MILLIS * 1_000_000, mostNanos);
+        long timeoutNanos = Math.min(TIMEOUT_MILLIS * 1_000_000, mostNanos);
         mayWait = waitNanos > 0;
         deadline = mayWait
-                ? loop.schedule(waitNanos, () -> endWait(Math.max(LONGEST_RETRY_NANOS, patienceNanos - waitNanos)))
-                : loop.schedule(patienceNanos, this::giveUp);
+                ? loop.schedule(waitNanos, () -> endWait(Math.max(LONGEST_RETRY_NANOS, timeoutNanos - waitNanos)))
+                : loop.schedule(timeoutNanos, this::giveUp);
         quorumTimer = loop.schedule(2 * group.usualRoundNanos() + LEADER_LATE_NANOS, this::askQuorum);
         askLeader();
     }
 
-    private void endWait(long patienceNanos) {
+    private void endWait(long timeoutNanos) {
         mayWait = false;
-        deadline = loop.schedule(patienceNanos, this::giveUp);
+        deadline = loop.schedule(timeoutNanos, this::giveUp);
         askQuorum();
     }
 

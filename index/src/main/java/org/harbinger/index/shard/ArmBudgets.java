@@ -189,7 +189,7 @@ public final class ArmBudgets {
                 fullAtMillis, state.time.getTickMs(), readsPerHour(state, slot), armBudget, budget);
     }
 
-    /** Takes the leader's word on an arm. News that names no gateway says that nothing can have armed the sensor. */
+    /** Takes the leader's report on an arm. News that names no gateway says that nothing can have armed the sensor. */
     static void follow(ShardState state, ArmNews news) {
         int slot = state.table.slotOf(news.getId());
         if (!state.owns(slot)

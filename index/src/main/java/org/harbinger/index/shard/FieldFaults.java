@@ -13,7 +13,10 @@ import org.harbinger.index.shard.wire.GatewayNews;
  * @param someOffenders the ids of the first few
  */
 public record FieldFaults(
-        List<String> silentGateways, int offenders, List<String> someOffenders, List<SensorProblems.Shared> problems) {
+        List<String> silentGateways,
+        int offenders,
+        List<String> someOffenders,
+        List<SensorProblems.SingleFlightCache> problems) {
     static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of(), List.of());
 
     private static final int MOST_NAMED = 10;

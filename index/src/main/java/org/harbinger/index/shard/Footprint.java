@@ -29,7 +29,7 @@ final class Footprint {
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + table.outOfServiceTimes() * INTERVAL_BYTES
                 + state.fences.heapBytes()
-                + state.stays.heapBytes()
+                + state.locationEpochs.heapBytes()
                 + state.partings.heapBytes()
                 + state.contents.movers().size() * MOVER_BYTES
                 + (state.unanchored.size() + state.openCharges.size()) * WAITING_BYTES

@@ -8,7 +8,7 @@ import org.harbinger.index.shard.wire.KindSpec;
 public final class KindSpecs {
     private KindSpecs() {}
 
-    public static KindSpec of(Kind kind, long mapVersion) {
+    public static KindSpec of(Kind kind, long metadataVersion) {
         return KindSpec.newBuilder()
                 .setName(kind.name())
                 .setUnit(kind.unit())
@@ -18,11 +18,11 @@ public final class KindSpecs {
                 .setHasFaultCodes(true)
                 .setJudgesModels(true)
                 .addAllFaultCodes(kind.faultCodes())
-                .setVersion(mapVersion)
+                .setVersion(metadataVersion)
                 .build();
     }
 
-    /** Whether a shard that holds {@code held} takes {@code offered}. An upgrade need not raise the map's version. */
+    /** Whether a shard that holds {@code held} takes {@code offered}. An upgrade need not raise the metadata's version. */
     static boolean replaces(KindSpec offered, KindSpec held) {
         return offered.getVersion() > held.getVersion()
                 || (offered.getVersion() == held.getVersion() && offered.getJudgesModels() && !held.getJudgesModels());

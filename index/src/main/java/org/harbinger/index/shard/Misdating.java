@@ -5,7 +5,7 @@ import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 
 /**
- * Gets rid of dates that a wrong clock gave. A word that is dated in the future would pass for new when that time came, and the
+ * Gets rid of dates that a wrong clock gave. An observation that is dated in the future would pass for new when that time came, and the
  * same clock has made older ones too young, though nothing shows which. So one such date costs the shard all that servers gave.
  *
  * <p>Each sensor keeps its last reading and its habits, and has no evidence until it is read again. A model that was uploaded since
@@ -14,7 +14,7 @@ import org.harbinger.core.table.SensorTable;
 public final class Misdating {
     private Misdating() {}
 
-    /** Whether a server has dated any word later than clocks may differ. It scans the shard only if one may have. */
+    /** Whether a server has dated any observation later than clocks may differ. It scans the shard only if one may have. */
     public static boolean shows(ShardState state, long nowMillis) {
         long limitMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
         long boundMillis = Math.max(
@@ -23,7 +23,7 @@ public final class Misdating {
         return boundMillis > limitMillis && latestMillis(state) > limitMillis;
     }
 
-    /** The latest date that a server has given any word, or {@link Long#MIN_VALUE}. */
+    /** The latest date that a server has given any observation, or {@link Long#MIN_VALUE}. */
     public static long latestMillis(ShardState state) {
         long latestMillis = Long.MIN_VALUE;
         for (int slot = 0; slot < state.table.slots(); slot++) {

@@ -27,7 +27,7 @@ final class Observations {
     static boolean isLatest(ShardState state, int slot, Observation seen) {
         return seen.dateMillis() > readingMillis(state, slot, seen)
                 && seen.dateMillis() > historyMillis(state, slot, seen)
-                && !state.stays.rulesOut(slot, seen.dateMillis());
+                && !state.locationEpochs.rulesOut(slot, seen.dateMillis());
     }
 
     /**

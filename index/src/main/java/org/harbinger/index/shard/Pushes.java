@@ -100,7 +100,7 @@ final class Pushes {
         if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
             return contradicts(state, slot, push, value) ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
         }
-        state.stays.correct(slot, nowMillis);
+        state.locationEpochs.correct(slot, nowMillis);
         long dateMillis = dateOf(state, slot, push);
         long previousMillis = state.uplinks.lastMillis(slot);
         boolean sampled = state.uplinks.note(
@@ -137,7 +137,7 @@ final class Pushes {
 
     private static boolean takeOutOfService(ShardState state, int slot, Observation seen) {
         // With no reading, the table holds the date of the last move.
-        boolean elsewhere = state.stays.rulesOut(slot, seen.dateMillis())
+        boolean elsewhere = state.locationEpochs.rulesOut(slot, seen.dateMillis())
                 || (state.table.seq(slot) == 0 && seen.dateMillis() <= Observations.readingMillis(state, slot, seen));
         if (elsewhere || Observations.isBeforeReading(state, slot, seen)) {
             return false;

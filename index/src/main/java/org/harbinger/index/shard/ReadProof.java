@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import org.harbinger.api.Area;
 import org.harbinger.cluster.QuorumRead;
 import org.harbinger.cluster.ReadPoint;
-import org.harbinger.core.search.Vouch;
+import org.harbinger.core.search.LeaderTimestamp;
 import org.harbinger.core.table.SensorTable;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param doubted the {@link TouchedPlaces keys} of the sensors for which another replica may have shown a later reading
  */
-public record ReadProof(Vouch vouch, LongSet doubted) {
+public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
     /** As a term's start, it lets no reading verify. */
     static final long NO_TERM = Long.MAX_VALUE;
 
@@ -33,19 +33,19 @@ public record ReadProof(Vouch vouch, LongSet doubted) {
                 .array());
     }
 
-    private static Vouch vouch(ReadPoint point) {
+    private static LeaderTimestamp timestamp(ReadPoint point) {
         ByteBuffer stamp = point.stamp().asReadOnlyByteBuffer();
-        return new Vouch(stamp.getLong(), stamp.getLong(), point.askedAtNanos());
+        return new LeaderTimestamp(stamp.getLong(), stamp.getLong(), point.askedAtNanos());
     }
 
     /** For a search that began before the leader was asked. */
     public static ReadProof confirmed(ReadPoint point) {
-        return new ReadProof(vouch(point), LongSet.of());
+        return new ReadProof(timestamp(point), LongSet.of());
     }
 
     /** For a search that begins now, under a lease. */
     public static ReadProof leased(ReadPoint point, long nowNanos) {
-        return new ReadProof(vouch(point).heldUntil(nowNanos), LongSet.of());
+        return new ReadProof(timestamp(point).heldUntil(nowNanos), LongSet.of());
     }
 
     /** For a search that begins now. Null if an entry in doubt may change more in its area than readings. */
@@ -65,15 +65,15 @@ public record ReadProof(Vouch vouch, LongSet doubted) {
             }
         }
         ReadPoint last = proof.lastPoint();
-        Vouch vouch = last != null && nowNanos - last.askedAtNanos() < OLDEST_STAMP_NANOS
-                ? vouch(last).heldUntil(nowNanos)
-                : new Vouch(shard.lastTickMillis(), NO_TERM, nowNanos);
-        return new ReadProof(vouch, doubted);
+        LeaderTimestamp timestamp = last != null && nowNanos - last.askedAtNanos() < OLDEST_STAMP_NANOS
+                ? timestamp(last).heldUntil(nowNanos)
+                : new LeaderTimestamp(shard.lastTickMillis(), NO_TERM, nowNanos);
+        return new ReadProof(timestamp, doubted);
     }
 
     /** Whether it gives the answer that a leader's confirmation would. */
     public boolean isFlawless() {
-        return doubted.isEmpty() && vouch.termStartMillis() != NO_TERM;
+        return doubted.isEmpty() && timestamp.termStartMillis() != NO_TERM;
     }
 
     /** Picks the doubted among a table's slots. Null if there are none. */

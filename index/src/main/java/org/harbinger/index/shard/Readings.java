@@ -45,7 +45,7 @@ public final class Readings {
         Planner planner = state.contents.planner();
         SensorTable table = state.table;
         long askedMillis = charge.getChargedAtMs();
-        state.stays.correct(slot, askedMillis);
+        state.locationEpochs.correct(slot, askedMillis);
         Observation seen =
                 ifUsable(state, slot, close, answerIn(close, askedMillis, latestKnownMillis(state, slot, askedMillis)));
         if (seen != null && isOvertaken(state, slot, seen)) {

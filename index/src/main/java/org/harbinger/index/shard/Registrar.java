@@ -180,11 +180,14 @@ final class Registrar {
 
     /** Notes a move that this cluster did not see, and forgets a sample that it has taken from before it. */
     private void forgetUntil(int slot, long movedMillis) {
-        if (movedMillis <= state.stays.get(slot).getSinceMs()) {
+        if (movedMillis <= state.locationEpochs.get(slot).getSinceMs()) {
             return;
         }
-        state.stays.set(
-                slot, state.stays.get(slot).toBuilder().setSinceMs(movedMillis).build());
+        state.locationEpochs.set(
+                slot,
+                state.locationEpochs.get(slot).toBuilder()
+                        .setSinceMs(movedMillis)
+                        .build());
         if (Math.max(table.takenAtMillis(slot), state.contents.forecaster().lastReadMillis(slot)) <= movedMillis) {
             state.forgetReadings(slot);
         }
@@ -258,9 +261,9 @@ final class Registrar {
         Point place = point(table.lat(slot), table.lon(slot));
         boolean same = carried.hasPlace()
                 && carried.getKind().equals(state.kindSpec.getName())
-                && Stays.isSamePlace(carried, place);
+                && LocationEpochs.isSamePlace(carried, place);
         if (command.getNotesStays() && carried.hasPlace()) {
-            state.stays.placed(slot, carried, place, same, command.getAtMs());
+            state.locationEpochs.placed(slot, carried, place, same, command.getAtMs());
         }
         state.openCharges.computeIfPresent(
                 table.id(slot),
@@ -357,9 +360,9 @@ final class Registrar {
         if (moved || (sparesUndated && Misdating.isUndated(state, slot))) {
             model = Habits.aloneUnlessReadAfter(state.contents.kind(), model, table.takenAtMillis(slot));
         }
-        if (state.stays.has(slot)) {
+        if (state.locationEpochs.has(slot)) {
             model = Habits.aloneUnlessReadAfter(
-                    state.contents.kind(), model, state.stays.get(slot).getSinceMs());
+                    state.contents.kind(), model, state.locationEpochs.get(slot).getSinceMs());
         }
         if (state.kindSpec.getJudgesModels()) {
             model = Habits.aloneUnlessPossible(state.contents.kind(), model, table.capacity(slot));

@@ -81,7 +81,7 @@ final class ReleasedReadings {
     }
 
     /** {@code wordMillis} is 0 for a word with no date. */
-    private static void noteWord(SensorTable table, int slot, long wordMillis) {
+    private static void noteObservation(SensorTable table, int slot, long wordMillis) {
         table.setAnsweredOut(slot, wordMillis <= 0 ? TimeInterval.UNKNOWN : intervalOf(wordMillis));
     }
 
@@ -92,10 +92,10 @@ final class ReleasedReadings {
         long askedMillis = charge.getChargedAtMs();
         long takenMillis = askedMillis - (fresh ? 0 : close.getAgeMs());
         double value = fresh || isDated(close) ? valueOf(state, slot, close) : Double.NaN;
-        state.stays.correct(slot, askedMillis);
+        state.locationEpochs.correct(slot, askedMillis);
         boolean news = fresh
                 || ((takenMillis > table.takenAtMillis(slot) || isMisdated(state, slot, close, askedMillis))
-                        && !state.stays.rulesOut(slot, takenMillis)
+                        && !state.locationEpochs.rulesOut(slot, takenMillis)
                         && takenMillis > historyMillis(state, slot, close, askedMillis));
         if (Double.isNaN(value) && news && wasTakenByFirstRelease(state, close)) {
             state.forgetReadings(slot);
@@ -223,7 +223,7 @@ final class ReleasedReadings {
             SensorTable table, int slot, Close close, long latestSampleMillis, long nowMillis) {
         long saidMillis = outOfServiceMillis(table, slot, close, nowMillis);
         if (close.getRules() >= UNKNOWN_ORDER_RULES && saidMillis < latestSampleMillis) {
-            noteWord(table, slot, undated(saidMillis == Long.MIN_VALUE ? nowMillis : saidMillis));
+            noteObservation(table, slot, undated(saidMillis == Long.MIN_VALUE ? nowMillis : saidMillis));
         }
     }
 
@@ -311,7 +311,7 @@ final class ReleasedReadings {
             } else if (undated) {
                 dateMillis = undated(nowMillis);
             }
-            noteWord(state.table, slot, isReleased(close) ? 0 : dateMillis);
+            noteObservation(state.table, slot, isReleased(close) ? 0 : dateMillis);
         }
     }
 }

@@ -23,7 +23,7 @@ public final class SensorProblems {
     private static final int MOST_SHOWN = 6;
 
     /** Some of the sensors that have one problem at one gateway. */
-    public record Shared(String gateway, String problem, List<String> someSensors) {}
+    public record SingleFlightCache(String gateway, String problem, List<String> someSensors) {}
 
     private record Cause(String gateway, String problem) {}
 
@@ -52,7 +52,7 @@ public final class SensorProblems {
     }
 
     /** Forgets the sensors that have been removed, paused or given to another gateway, and groups the rest. */
-    List<Shared> current(SensorTable table) {
+    List<SingleFlightCache> current(SensorTable table) {
         bySensor.entrySet().removeIf(entry -> {
             int slot = table.slotOf(entry.getKey());
             return slot == SensorTable.NO_SLOT
@@ -65,7 +65,7 @@ public final class SensorProblems {
                 .entrySet()
                 .stream()
                 .limit(MOST_SHOWN)
-                .map(group -> new Shared(
+                .map(group -> new SingleFlightCache(
                         group.getKey().gateway(),
                         group.getKey().problem(),
                         group.getValue().stream().sorted().limit(MOST_SHOWN).toList()))

@@ -28,7 +28,7 @@ record SensorRows(
         Map<String, OpenCharge> openCharges,
         Map<String, ShardState.Unanchored> unanchored,
         Arms arms,
-        Stays stays,
+        LocationEpochs locationEpochs,
         PushNumbers pushNumbers,
         UplinkSchedules uplinks,
         IntFunction<byte[]> models) {
@@ -88,8 +88,8 @@ record SensorRows(
                     .setPeriodMs(schedule.periodMillis())
                     .setTrust(schedule.trust());
         }
-        if (stays.has(slot)) {
-            carried.setStay(stays.get(slot));
+        if (locationEpochs.has(slot)) {
+            carried.setStay(locationEpochs.get(slot));
         }
         if (ArmRows.hasAnythingToStore(table, arms, slot)) {
             carried.setReporting(ArmRows.read(table, arms, slot));

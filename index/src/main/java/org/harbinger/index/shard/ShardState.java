@@ -60,8 +60,8 @@ public final class ShardState {
     final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
     final Fences fences = new Fences();
 
-    final Partings partings = new Partings();
-    final Stays stays = new Stays();
+    final DepartedSensors partings = new DepartedSensors();
+    final LocationEpochs locationEpochs = new LocationEpochs();
 
     final PushNumbers pushNumbers;
     final UplinkSchedules uplinks;
@@ -70,7 +70,7 @@ public final class ShardState {
     final ArmedOdds armedOdds;
     /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */
     final LossWatch armLosses = new LossWatch();
-    /** The leader's latest word on each gateway. */
+    /** The leader's latest report on each gateway. */
     final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
 
     long writableToCell;
@@ -219,7 +219,7 @@ public final class ShardState {
                 table.setOutOfServiceTime(slot, SensorRows.interval(carried.getOutOfServiceAt()));
             }
         }
-        stays.set(slot, carried.getStay());
+        locationEpochs.set(slot, carried.getStay());
         ArmRows.write(carried.getReporting(), table, arms, slot);
         followGateway(slot);
         contents.forecaster().add(slot);
@@ -293,7 +293,7 @@ public final class ShardState {
         table.setFlag(slot, SensorTable.CUT_OFF, Arming.isCutOff(gateway(table.gatewayId(slot))));
     }
 
-    /** Stops taking a sensor's silence as evidence, back to its last word. */
+    /** Stops taking a sensor's silence as evidence, back to its last observation. */
     void distrustArm(int slot) {
         HeldArm arm = arms.get(slot);
         arms.set(slot, arm == null ? null : arm.ended(arm.wordMillis()));
@@ -317,7 +317,7 @@ public final class ShardState {
     /** Leaves a departure record in the slot. */
     void retire(int slot, long change) {
         table.remove(slot, change);
-        stays.forget(slot);
+        locationEpochs.forget(slot);
         pushNumbers.setWaiting(slot, false);
         contents.forecaster().remove(slot);
     }
@@ -359,7 +359,7 @@ public final class ShardState {
                 openCharges,
                 unanchored,
                 arms,
-                stays,
+                locationEpochs,
                 pushNumbers,
                 uplinks,
                 contents.forecaster()::exportModel);
@@ -375,7 +375,7 @@ public final class ShardState {
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
                 arms.copy(),
-                stays.copy(),
+                locationEpochs.copy(),
                 pushNumbers.copy(),
                 uplinks.copy(),
                 contents.forecaster().captureModels());

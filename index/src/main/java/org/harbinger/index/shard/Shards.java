@@ -24,10 +24,10 @@ import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.Surveys;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Surveys;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.placement.HeapBudget;
-import org.harbinger.index.probe.Beat;
+import org.harbinger.index.probe.BatchTimer;
 import org.harbinger.index.probe.GatewayPort;
 import org.harbinger.index.probe.Prober;
 import org.harbinger.index.probe.ReadRequests;
@@ -52,14 +52,14 @@ public final class Shards {
     private final Replicas replicas;
     private final Supplier<Topology> topology;
     private final GatewayPort port;
-    private final List<Beat> beats;
+    private final List<BatchTimer> beats;
     private final ContactAudit audit;
     private final ContactTotals contactTotals;
     private final QualitySurvey quality;
     private final QueryRelay relay;
     private final ShiftAlerts alerts;
     private final TileCache tiles;
-    private final AtomicBoolean tidying = new AtomicBoolean();
+    private final AtomicBoolean compaction = new AtomicBoolean();
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
         this.host = host;
@@ -70,7 +70,7 @@ public final class Shards {
         this.tiles = new TileCache(TileCache.limitBytesFor(host.heapBytes()));
         this.port = new GatewayPort(host.network());
         this.beats = host.loops().stream()
-                .map(loop -> new Beat(loop, host.clock(), 0))
+                .map(loop -> new BatchTimer(loop, host.clock(), 0))
                 .toList();
         this.audit = new ContactAudit(host, clock, rpc, topology);
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
@@ -153,17 +153,17 @@ public final class Shards {
         return new Prober(group, beatOf(group), state, host.newRandom().nextLong() | 1, clock, port, topology);
     }
 
-    private Beat beatOf(Group group) {
+    private BatchTimer beatOf(Group group) {
         return beats.get(host.loops().indexOf(group.loop()));
     }
 
-    /** A shard being tidied is in memory twice, so a server tidies one at a time. After true, call {@link #endTidying}. */
-    boolean beginTidying() {
-        return tidying.compareAndSet(false, true);
+    /** A shard being tidied is in memory twice, so a server tidies one at a time. After true, call {@link #endCompaction}. */
+    boolean beginCompaction() {
+        return compaction.compareAndSet(false, true);
     }
 
-    void endTidying() {
-        tidying.set(false);
+    void endCompaction() {
+        compaction.set(false);
     }
 
     public TileCache tiles() {
@@ -181,7 +181,7 @@ public final class Shards {
 
     /** A follower tells its leader what it has been asked; a leader advises its followers. Either may be lost. */
     void shareDemand(Group group, boolean leading, Planner planner) {
-        byte[] body = leading ? planner.advice() : planner.drainDemand();
+        byte[] body = leading ? planner.softState() : planner.drainDemand();
         String leader = group.leader();
         if (body.length == 0 || leader == null) {
             return;

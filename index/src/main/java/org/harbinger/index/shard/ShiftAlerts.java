@@ -17,8 +17,8 @@ import org.harbinger.core.forecast.Alerts;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.ShiftAlert;
 import org.harbinger.runtime.Clock;
 
@@ -62,14 +62,14 @@ final class ShiftAlerts {
         });
     }
 
-    /** The map does not say who leads a group, so all of its members hear. */
+    /** The metadata does not say who leads a group, so all of its members hear. */
     private Map<String, ShiftAlert.Builder> groupsByServer(Group from, List<Area.Circle> places) {
-        Topology map = topology.get();
+        Topology metadata = topology.get();
         List<Cells.Footprint> footprints =
                 places.stream().map(Cells.Footprint::new).toList();
         Map<String, ShiftAlert.Builder> alerts = new TreeMap<>();
-        for (Kind kind : map.kinds()) {
-            for (ShardRange shard : map.shardsOf(kind.name())) {
+        for (Kind kind : metadata.kinds()) {
+            for (ShardRange shard : metadata.shardsOf(kind.name())) {
                 if (shard.group() != from.id()
                         && footprints.stream().anyMatch(place -> place.touches(shard.fromCell(), shard.toCell()))) {
                     shard.members()

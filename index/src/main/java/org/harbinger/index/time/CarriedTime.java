@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Carries a server's own time over a restart, by the machine's uptime. A wall clock that was set back during the stop is then
  * treated like one that is set back under a running server, and cannot make evidence younger. A reboot loses the count.
- * For one loop. See journal/bug-ages-after-wrong-clocks.md.
+ * For one loop. See journal/bugs/ages-after-wrong-clocks.md.
  */
 final class CarriedTime {
     private static final Logger LOG = LoggerFactory.getLogger(CarriedTime.class);

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.harbinger.index.directory.wire.Home;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Delta;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.junit.jupiter.api.Test;
 
 class HeapRoomTest {
@@ -21,19 +21,19 @@ class HeapRoomTest {
 
     @Test
     void shouldRefuseOnlyTheSensorsOfShardsThatAFullServerHolds() {
-        Topology map = mapWithFull("a");
+        Topology metadata = metadataWithFull("a");
 
-        assertThatThrownBy(() -> HeapRoom.LASTING.require(map, "id", ON_A)).hasMessageContaining("heap of a");
-        assertThatCode(() -> HeapRoom.LASTING.require(map, "id", ON_B)).doesNotThrowAnyException();
+        assertThatThrownBy(() -> HeapRoom.LASTING.require(metadata, "id", ON_A)).hasMessageContaining("heap of a");
+        assertThatCode(() -> HeapRoom.LASTING.require(metadata, "id", ON_B)).doesNotThrowAnyException();
     }
 
     @Test
     void shouldRefuseASensorWhoseIdWouldGoToAFullServer() {
-        assertThatThrownBy(() -> HeapRoom.LASTING.require(mapWithFull("c"), "id", ON_B))
+        assertThatThrownBy(() -> HeapRoom.LASTING.require(metadataWithFull("c"), "id", ON_B))
                 .hasMessageContaining("heap of c");
     }
 
-    private static Topology mapWithFull(String server) {
+    private static Topology metadataWithFull(String server) {
         ShardEntry.Builder shard = ShardEntry.newBuilder().setKind("dock");
         return Topology.EMPTY.with(Delta.newBuilder()
                 .setVersion(1)

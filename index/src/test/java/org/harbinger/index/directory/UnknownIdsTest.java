@@ -8,7 +8,7 @@ import java.io.IOException;
 import org.harbinger.index.directory.wire.DirectoryCommand;
 import org.harbinger.index.directory.wire.DirectoryRead;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.junit.jupiter.api.Test;
 
 class UnknownIdsTest {

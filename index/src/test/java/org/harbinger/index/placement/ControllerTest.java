@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 
 class ControllerTest {

@@ -3,10 +3,10 @@ package org.harbinger.index.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 

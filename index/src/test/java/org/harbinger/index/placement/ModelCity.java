@@ -10,15 +10,15 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.Server;
-import org.harbinger.index.map.Settings;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.ClusterEntry;
-import org.harbinger.index.map.wire.Delta;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.Server;
+import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 
 /**
  * Placement on a map alone, with each split and move finished before the next round. Sensors of one kind lie in

@@ -6,13 +6,13 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.core.geo.Cells;
-import org.harbinger.index.map.Entries;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.map.wire.Delta;
-import org.harbinger.index.map.wire.Entry;
-import org.harbinger.index.map.wire.GroupEntry;
-import org.harbinger.index.map.wire.ShardEntry;
+import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.ShardEntry;
 import org.junit.jupiter.api.Test;
 
 /** A recovery by an older release could split a shard at a cell beyond its end. */
@@ -29,9 +29,9 @@ class TangledRangesTest {
                 .containsExactly(tuple(5L, 0L, 50L), tuple(6L, 50L, Cells.END));
     }
 
-    private static Topology with(Topology map, List<Entry> entries) {
-        return map.with(Delta.newBuilder()
-                .setVersion(map.version() + 1)
+    private static Topology with(Topology metadata, List<Entry> entries) {
+        return metadata.with(Delta.newBuilder()
+                .setVersion(metadata.version() + 1)
                 .addAllEntries(entries)
                 .build());
     }

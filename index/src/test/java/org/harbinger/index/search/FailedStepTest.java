@@ -37,7 +37,8 @@ class FailedStepTest {
 
     @Test
     void sharedWorkFailsEveryoneWhoSharesItAndNobodyLater() {
-        Shared<String, String> shared = new Shared<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 10);
+        SingleFlightCache<String, String> shared =
+                new SingleFlightCache<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 10);
         CompletableFuture<String> work = new CompletableFuture<>();
         CompletableFuture<String> first = shared.get("key", inline, () -> work);
         CompletableFuture<String> second = shared.get("key", inline, CompletableFuture::new);

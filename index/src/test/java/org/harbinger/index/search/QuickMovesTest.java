@@ -15,7 +15,7 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Clock;

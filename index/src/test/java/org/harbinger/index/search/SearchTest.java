@@ -35,7 +35,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.Loop;
 import org.junit.jupiter.api.Test;
 

@@ -13,13 +13,13 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.ShardRange;
+import org.harbinger.index.metadata.ShardRange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A search may look at its shards several times, but waits only once for those that have fallen silent. */
 class SilentShardsTest {
-    private static final long PATIENCE_MILLIS = 5_000;
+    private static final long TIMEOUT_MILLIS = 5_000;
     private static final String COORDINATOR = "s0";
 
     private final TestCluster cluster = TestCluster.withThreeCopies(11, 9);
@@ -75,7 +75,7 @@ class SilentShardsTest {
             Query query = Query.of(TestCluster.KIND, area, Range.atLeast(5), Mode.values()[n % 3])
                     .withWaitMillis(n / 3 % 2 * 1_000)
                     .withLimit(100);
-            long dueNanos = cluster.sim.nowNanos() + (query.waitMillis() + PATIENCE_MILLIS) * 1_000_000;
+            long dueNanos = cluster.sim.nowNanos() + (query.waitMillis() + TIMEOUT_MILLIS) * 1_000_000;
             searches.add(cluster.startSearch(COORDINATOR, query).whenComplete((_, _) -> {
                 if (cluster.sim.nowNanos() > dueNanos) {
                     late.add(query.mode() + " " + Duration.ofNanos(cluster.sim.nowNanos() - dueNanos));

@@ -14,8 +14,8 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Test;
 
 /** A shard's only replica that is left has missed a sensor's move to a shard that is well. */
@@ -23,14 +23,14 @@ class StaleCopyTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(5, 7);
     private final List<Sensor> sensors = cluster.register(200);
 
-    private Topology map;
+    private Topology metadata;
 
     @Test
     void everySortOfAnswerHasTheSensorOnceAtItsNewPlace() {
         cluster.runSeconds(30);
         cluster.settle();
-        map = cluster.node().topology();
-        ShardRange source = map.shardsOf(KIND).getFirst();
+        metadata = cluster.node().topology();
+        ShardRange source = metadata.shardsOf(KIND).getFirst();
         String behind = source.members().getLast();
         List<String> lost = source.members().subList(0, 2);
         Sensor old = sensors.stream()
@@ -84,6 +84,6 @@ class StaleCopyTest {
     }
 
     private ShardRange shardOf(Sensor sensor) {
-        return map.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon()));
+        return metadata.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon()));
     }
 }

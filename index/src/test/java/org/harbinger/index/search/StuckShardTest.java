@@ -14,8 +14,8 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.map.ShardRange;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +26,7 @@ class StuckShardTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(5, 7);
     private final List<Sensor> sensors = cluster.register(SENSORS);
 
-    private Topology map;
+    private Topology metadata;
     private List<String> lost;
     private List<Sensor> leavers;
 
@@ -84,20 +84,20 @@ class StuckShardTest {
     }
 
     private void moveBesideAStuckShard() {
-        map = cluster.node().topology();
-        lost = map.shardsOf(KIND).stream()
+        metadata = cluster.node().topology();
+        lost = metadata.shardsOf(KIND).stream()
                 .flatMap(shard -> shard.members().stream()
                         .map(left -> shard.members().stream()
                                 .filter(server -> !server.equals(left))
                                 .toList()))
                 .filter(pair -> !shardOf(sensors.getFirst()).members().containsAll(pair))
-                .filter(pair -> map.groups().stream()
+                .filter(pair -> metadata.groups().stream()
                         .noneMatch(group -> !group.hasShard()
-                                && map.membersOf(group.getId()).containsAll(pair)))
+                                && metadata.membersOf(group.getId()).containsAll(pair)))
                 .findFirst()
                 .orElseThrow();
         List<ShardRange> sound =
-                map.shardsOf(KIND).stream().filter(this::isSound).toList();
+                metadata.shardsOf(KIND).stream().filter(this::isSound).toList();
         List<Sensor> source = in(sound.getFirst());
         Sensor target = in(sound.getLast()).getFirst();
         Sensor inStuck = sensors.stream()
@@ -123,7 +123,7 @@ class StuckShardTest {
     }
 
     private ShardRange shardOf(Sensor sensor) {
-        return map.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon()));
+        return metadata.shardAt(KIND, Cells.of(sensor.lat(), sensor.lon()));
     }
 
     private static Sensor movedTo(Sensor sensor, Sensor neighbour) {

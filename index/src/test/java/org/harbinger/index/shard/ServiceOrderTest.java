@@ -215,7 +215,7 @@ class ServiceOrderTest {
     }
 
     /**
-     * The dates are t, t + 3 s and t + 8 s. They fit a quick return. They also fit one sample at t + 8 s, a word at t + 9 s and a
+     * The dates are t, t + 3 s and t + 8 s. They fit a quick return. They also fit one sample at t + 8 s, an observation at t + 9 s and a
      * repeat of the sample, with radios that took 8, 6 and 0 s.
      */
     @ParameterizedTest
@@ -244,7 +244,7 @@ class ServiceOrderTest {
         assertThat(isRejected()).isTrue();
     }
 
-    /** A word that took 6 s on the radio seems 4 s older than a sample from 2 s before it. */
+    /** An observation that took 6 s on the radio seems 4 s older than a sample from 2 s before it. */
     @Test
     void aNewSampleThatSeemsSecondsLaterThanTheWordLeavesItUnchecked() {
         answer(Ending.ENDING_OUT_OF_SERVICE, 0);

@@ -44,7 +44,7 @@ public final class TileRaces {
 
         long searchSeq() {
             search.scope(ALL, Town.NOW_MILLIS, SCOPE.get());
-            return search.label(ALL, SCOPE.get(), Town.VOUCH).seq(0);
+            return search.label(ALL, SCOPE.get(), Town.TIMESTAMP).seq(0);
         }
 
         @Override

@@ -18,13 +18,13 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ServiceOdds;
 import org.harbinger.core.search.ShardSearch;
-import org.harbinger.core.search.Vouch;
+import org.harbinger.core.search.LeaderTimestamp;
 import org.harbinger.core.table.SensorTable;
 
 /** One shard of bike docks that were each read in the last ten minutes. A circle of 2 km holds about 1,000. */
 final class Town {
     static final long NOW_MILLIS = 1_799_050_000_000L;
-    static final Vouch VOUCH = new Vouch(1_000_000, 1, 0);
+    static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(1_000_000, 1, 0);
 
     private static final int SENSORS = 25_000;
     private static final Kind KIND = Kind.BIKE_DOCK;
@@ -52,7 +52,7 @@ final class Town {
                 forecaster.learn(slot, bikes, NOW_MILLIS - ageMillis - earlier * 600_000L);
             }
             table.setReading(
-                    slot, bikes, random.nextInt(1, 5_000), NOW_MILLIS - ageMillis, VOUCH.tickMillis() - ageMillis);
+                    slot, bikes, random.nextInt(1, 5_000), NOW_MILLIS - ageMillis, TIMESTAMP.tickMillis() - ageMillis);
         }
         table.publish();
         ArmedOdds armed = new ArmedOdds(KIND, new Arms(), forecaster);
@@ -73,6 +73,6 @@ final class Town {
 
     Rows rows(Query query) {
         search.scope(query, NOW_MILLIS, scope);
-        return search.label(query, scope, VOUCH);
+        return search.label(query, scope, TIMESTAMP);
     }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 
 /** Takes whole requests from the connections, and runs their handlers. A search queues for its loop in the index. */
 final class Dispatcher implements AutoCloseable {

@@ -36,7 +36,7 @@ abstract class Exchange {
     private static final byte[] NO_BODY = {};
 
     /** While its caller is short of memory, an exchange is cut once its client has done nothing for this long. */
-    private static final long SHORT_PATIENCE_NANOS = 1_000_000_000;
+    private static final long SHORT_TIMEOUT_NANOS = 1_000_000_000;
 
     private final HttpFront front;
     private final HttpLane lane;
@@ -311,8 +311,8 @@ abstract class Exchange {
     final boolean isOverdue(long nowNanos) {
         lacking |= charge.callerRanShort() && !isOperators();
         return !handling
-                && (nowNanos - clientsTurnFromNanos >= Door.CLIENT_PATIENCE_NANOS
-                        || (lacking && nowNanos - progressedNanos >= SHORT_PATIENCE_NANOS));
+                && (nowNanos - clientsTurnFromNanos >= ConnectionLimiter.CLIENT_TIMEOUT_NANOS
+                        || (lacking && nowNanos - progressedNanos >= SHORT_TIMEOUT_NANOS));
     }
 
     /** The socket has taken the whole reply. */

@@ -19,7 +19,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     /** A parsed header or parameter, without its text. */
     static final int ENTRY_BYTES = 150;
 
-    /** {@link Door} reckons with this much for each connection, so that a health check never lacks room. */
+    /** {@link ConnectionLimiter} reckons with this much for each connection, so that a health check never lacks room. */
     static final int FREE_BYTES = 4 << 10;
 
     private static final int MOST_HEAD_BYTES = Heads.MAX_LINE_BYTES + Heads.MAX_HEADER_BYTES;

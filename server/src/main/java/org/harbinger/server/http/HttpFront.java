@@ -136,7 +136,7 @@ public final class HttpFront implements AutoCloseable {
                 .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
-                .handler(new Door(channels, maxConnections))
+                .handler(new ConnectionLimiter(channels, maxConnections))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {

@@ -22,7 +22,7 @@ final class Versions extends ByteToMessageDecoder {
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
         int compared = Math.min(in.readableBytes(), PREFACE.readableBytes());
-        Turn turn = context.channel().attr(Door.TURN).get();
+        Turn turn = context.channel().attr(ConnectionLimiter.TURN).get();
         Footprint footprint = context.pipeline().get(Footprint.class);
         if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, compared)) {
             Http1Client client = new Http1Client(front, turn, footprint);
@@ -34,7 +34,7 @@ final class Versions extends ByteToMessageDecoder {
             front.leaveReserve(context.channel(), lane -> {
                 if (context.channel().isActive()) {
                     context.pipeline()
-                            .addLast(Http2Client.create(front, lane, turn, footprint))
+                            .addLast(Http2ServerHandler.create(front, lane, turn, footprint))
                             .remove(this);
                     context.channel().config().setAutoRead(true);
                 }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
 import org.harbinger.server.http.Request;

@@ -19,7 +19,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.SavedKindModels;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -68,24 +68,25 @@ public final class CatalogRoutes {
     }
 
     private Map<String, List<Kind>> kinds() {
-        Topology map = map();
+        Topology metadata = metadata();
         return Map.of(
-                "kinds", map.kinds().stream().map(kind -> inForce(kind, map)).toList());
+                "kinds",
+                metadata.kinds().stream().map(kind -> inForce(kind, metadata)).toList());
     }
 
-    private static Kind inForce(Kind kind, Topology map) {
-        return kind.withMaxAgeSeconds(kind.maxAgeSecondsAt(map.settings().qualityPollSeconds()));
+    private static Kind inForce(Kind kind, Topology metadata) {
+        return kind.withMaxAgeSeconds(kind.maxAgeSecondsAt(metadata.settings().qualityPollSeconds()));
     }
 
     private Kind kind(Request request) {
-        Topology map = map();
-        return inForce(found("kind", map.kind(request.pathValue())), map);
+        Topology metadata = metadata();
+        return inForce(found("kind", metadata.kind(request.pathValue())), metadata);
     }
 
     private Kind putKind(Request request) {
         Kind kind = Bodies.kind(request.fields(), request.pathValue());
         request.write(() -> admin.putKind(kind));
-        return inForce(kind, map());
+        return inForce(kind, metadata());
     }
 
     private Kind changeKind(Request request) {
@@ -99,7 +100,7 @@ public final class CatalogRoutes {
                 fields.number("max", old.max()),
                 fields.has("max_age_s") ? (Integer) fields.integer("max_age_s", 0) : old.maxAgeSeconds(),
                 fields.has("fault_codes") ? fields.numbers("fault_codes") : codesToKeep(old));
-        return inForce(request.write(() -> admin.changeKind(name, change)), map());
+        return inForce(request.write(() -> admin.changeKind(name, change)), metadata());
     }
 
     /** Null if the kind has just the usual codes, of which a wider range takes in more. */
@@ -134,13 +135,13 @@ public final class CatalogRoutes {
         Set<String> silent = Set.copyOf(admin.status().join().silentGateways());
         return Map.of(
                 "gateways",
-                map().gateways().stream()
+                metadata().gateways().stream()
                         .map(gateway -> new ListedGateway(gateway, silent.contains(gateway.id())))
                         .toList());
     }
 
     private Gateway gateway(Request request) {
-        return found("gateway", map().gateway(request.pathValue()));
+        return found("gateway", metadata().gateway(request.pathValue()));
     }
 
     private Gateway putGateway(Request request) {
@@ -151,8 +152,8 @@ public final class CatalogRoutes {
     private Gateway changeGateway(Request request) {
         Fields fields = request.fields().allowOnly(List.of("paused", "reads_per_s"));
         String id = request.pathValue();
-        return save(request, fields, map -> {
-            Gateway old = found("gateway", map.gateway(id));
+        return save(request, fields, metadata -> {
+            Gateway old = found("gateway", metadata.gateway(id));
             return new Gateway(
                     id,
                     old.address(),
@@ -164,8 +165,8 @@ public final class CatalogRoutes {
     /** The gateway in a body. It stays paused unless the body says otherwise. */
     private static Function<Topology, Gateway> replacement(Fields fields, @Nullable String pathId) {
         Gateway given = Bodies.gateway(fields, pathId);
-        return map -> {
-            Gateway old = map.gateway(given.id());
+        return metadata -> {
+            Gateway old = metadata.gateway(given.id());
             Refusal.require(
                     old == null || !old.relays() || fields.has("address"),
                     "address",
@@ -188,7 +189,7 @@ public final class CatalogRoutes {
 
     private Gateway save(Request request, Fields fields, Function<Topology, Gateway> change) {
         Set<String> toldToPause = saysPause(fields) ? Set.of(request.pathValue()) : Set.of();
-        return request.write(() -> admin.changeGateways(map -> List.of(change.apply(map)), toldToPause))
+        return request.write(() -> admin.changeGateways(metadata -> List.of(change.apply(metadata)), toldToPause))
                 .getFirst();
     }
 
@@ -204,7 +205,10 @@ public final class CatalogRoutes {
                 .map(GatewayLine::id)
                 .collect(Collectors.toSet());
         request.write(() -> admin.changeGateways(
-                map -> lines.stream().map(line -> line.change().apply(map)).toList(), toldToPause));
+                metadata -> lines.stream()
+                        .map(line -> line.change().apply(metadata))
+                        .toList(),
+                toldToPause));
         return Map.of("saved", lines.size());
     }
 
@@ -212,7 +216,7 @@ public final class CatalogRoutes {
         return fields.flag("paused", false);
     }
 
-    private Topology map() {
+    private Topology metadata() {
         return admin.currentTopology().join();
     }
 

@@ -16,7 +16,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;

@@ -13,7 +13,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.audit.ContactTotals.Total;
 import org.harbinger.index.audit.Usage;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.http.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class OverviewRoute {
     /** An overview lists every server, so a large cluster keeps it for longer. */
     private static final long KEEP_NANOS_PER_SERVER = 10_000_000;
 
-    /** {@code kinds} are as this server last heard of them, so that a page can open while the map has no majority. */
+    /** {@code kinds} are as this server last heard of them, so that a page can open while the metadata has no majority. */
     record Overview(
             ClusterStatus.Health health,
             long sensors,
@@ -72,22 +72,22 @@ public final class OverviewRoute {
     }
 
     private Overview combine(ClusterStatus status, List<Total> totals, List<Quality> kinds, Usage usage) {
-        Topology map = node.topology();
+        Topology metadata = node.topology();
         return new Overview(
                 status.health(),
                 status.sensors(),
-                map.settings().qualityPollSeconds(),
+                metadata.settings().qualityPollSeconds(),
                 status.servers().stream()
                         .map(server -> describe(server, totals))
                         .toList(),
                 kinds.stream().map(QualityRoute.Brief::of).toList(),
-                map.kinds().stream()
-                        .map(kind -> kind.withMaxAgeSeconds(map.maxAgeSeconds(kind.name())))
+                metadata.kinds().stream()
+                        .map(kind -> kind.withMaxAgeSeconds(metadata.maxAgeSeconds(kind.name())))
                         .toList(),
                 status.silentGateways(),
-                map.gateways().stream().filter(Gateway::paused).count(),
+                metadata.gateways().stream().filter(Gateway::paused).count(),
                 UsageRoute.Budget.of(usage),
-                UsageRoute.OfGateway.busiestFirst(map, usage)
+                UsageRoute.OfGateway.busiestFirst(metadata, usage)
                         .limit(GATEWAYS_SHOWN)
                         .toList());
     }

@@ -1,6 +1,6 @@
 package org.harbinger.server.routes;
 
-import static org.harbinger.index.map.OperatorTokens.NEW_TOKEN;
+import static org.harbinger.index.metadata.OperatorTokens.NEW_TOKEN;
 
 import java.util.List;
 import org.harbinger.index.IndexNode;

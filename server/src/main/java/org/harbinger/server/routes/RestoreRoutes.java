@@ -18,9 +18,9 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
-import org.harbinger.index.map.ApiKey;
-import org.harbinger.index.map.Topology;
-import org.harbinger.index.shard.wire.Stay;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -146,13 +146,13 @@ public final class RestoreRoutes {
         return Map.of("saved", 1);
     }
 
-    private static RestoreBasis basis(Topology map) {
-        long id = map.cluster().getId();
+    private static RestoreBasis basis(Topology metadata) {
+        long id = metadata.cluster().getId();
         return new RestoreBasis(
                 id == 0 ? "" : Long.toHexString(id),
-                map.epoch(),
-                map.cluster().getRestoring() || map.isRecovering(),
-                map.kinds().stream()
+                metadata.epoch(),
+                metadata.cluster().getRestoring() || metadata.isRecovering(),
+                metadata.kinds().stream()
                         .filter(kind -> kind.maxAgeSeconds() != null)
                         .map(Kind::name)
                         .toList());
@@ -181,8 +181,9 @@ public final class RestoreRoutes {
                 stay(fields));
     }
 
-    private static Stay stay(Fields fields) {
-        Stay.Builder stay = Stay.newBuilder().setSinceMs(fields.has("moved_at") ? fields.timeMillis("moved_at") : 0);
+    private static LocationEpoch stay(Fields fields) {
+        LocationEpoch.Builder stay =
+                LocationEpoch.newBuilder().setSinceMs(fields.has("moved_at") ? fields.timeMillis("moved_at") : 0);
         if (fields.has("small_moves")) {
             Fields moves = fields.object("small_moves");
             stay.setNudgedAtMs(moves.timeMillis("last_at"))
@@ -195,7 +196,7 @@ public final class RestoreRoutes {
     }
 
     /** The inverse of {@link #stay}, but for {@code moved_at}. */
-    static SensorState.@Nullable SmallMoves smallMoves(Stay stay) {
+    static SensorState.@Nullable SmallMoves smallMoves(LocationEpoch stay) {
         return stay.hasStart()
                 ? new SensorState.SmallMoves(
                         stay.getStart().getLat(), stay.getStart().getLon(), Instant.ofEpochMilli(stay.getNudgedAtMs()))

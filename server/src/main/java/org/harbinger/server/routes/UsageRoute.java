@@ -9,7 +9,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.Usage;
 import org.harbinger.index.audit.wire.UsageCount;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.http.Route;
 
 /** How much of the sensors' budgets is spent, which gateways are busiest, and what each app uses. */
@@ -44,8 +44,8 @@ public final class UsageRoute {
         }
 
         /** Without those that only push. */
-        static Stream<OfGateway> busiestFirst(Topology map, Usage usage) {
-            return map.gateways().stream()
+        static Stream<OfGateway> busiestFirst(Topology metadata, Usage usage) {
+            return metadata.gateways().stream()
                     .filter(gateway -> gateway.readsPerSecond() > 0)
                     .map(gateway -> of(gateway, usage))
                     .sorted(Comparator.comparingDouble(OfGateway::load)

@@ -28,7 +28,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.HostPort;
@@ -232,7 +232,7 @@ class HeldBytesTest {
         client.head(5, "GET", "/small", Map.of(), false);
         client.sync();
 
-        front.cutOverdue(betweenNanos + Door.CLIENT_PATIENCE_NANOS);
+        front.cutOverdue(betweenNanos + ConnectionLimiter.CLIENT_TIMEOUT_NANOS);
 
         assertThat(List.of(client.next(RESET).stream(), client.next(RESET).stream()))
                 .containsExactly(1, 3);

@@ -26,7 +26,7 @@ import javax.net.ssl.TrustManager;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.ports.Ports;
 import org.harbinger.runtime.Credentials;
 import org.harbinger.runtime.Host;

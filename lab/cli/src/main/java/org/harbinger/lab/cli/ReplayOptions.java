@@ -7,7 +7,7 @@ import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.replay.Replay;
 import org.jspecify.annotations.Nullable;

@@ -18,7 +18,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.SavedKindModels;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimClient;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,7 @@ final class Backups {
     /** The client goes on to another server when one is unavailable. */
     private static final int TRIES_OF_A_STEP = 6;
 
-    private record Backup(Topology map, long mark, Map<String, ByteString> kindModels, List<Registered> sensors) {
+    private record Backup(Topology metadata, long mark, Map<String, ByteString> kindModels, List<Registered> sensors) {
         long highestSeq() {
             return sensors.stream()
                     .mapToLong(one -> one.reading() == null ? 0 : one.reading().seq())
@@ -65,7 +65,7 @@ final class Backups {
         Map<String, ByteString> kindModels = new TreeMap<>();
         List<Registered> sensors = new ArrayList<>();
         AtomicLong mark = new AtomicLong();
-        return wholeMap()
+        return wholeMetadata()
                 .thenCompose(before -> step(node -> node.admin().beginBackup())
                         .thenAccept(mark::set)
                         .thenCompose(_ -> Futures.inTurn(
@@ -73,7 +73,7 @@ final class Backups {
                                 kind -> step(node -> node.registry().kindModel(kind.name()))
                                         .thenAccept(model -> kindModels.put(kind.name(), model))))
                         .thenCompose(_ -> list(null, sensors))
-                        .thenCompose(_ -> wholeMap())
+                        .thenCompose(_ -> wholeMetadata())
                         .thenAccept(after -> {
                             if (after.epoch() != before.epoch() || after.clusterId() != before.clusterId()) {
                                 throw new Refusal(Refusal.Code.CONFLICT, "a recovery came between");
@@ -120,8 +120,8 @@ final class Backups {
 
     /** Gateways that are new are added paused, and the second put resumes them. */
     private CompletableFuture<?> restoreCatalog(Backup backup, Topology present) {
-        List<Gateway> gateways = List.copyOf(backup.map().gateways());
-        return Futures.inTurn(backup.map().kinds(), kind -> restoreKind(kind, backup, present))
+        List<Gateway> gateways = List.copyOf(backup.metadata().gateways());
+        return Futures.inTurn(backup.metadata().kinds(), kind -> restoreKind(kind, backup, present))
                 .thenCompose(_ -> step(node -> node.admin().putGateways(gateways)))
                 .thenCompose(_ -> step(node -> node.admin().putGateways(gateways)));
     }
@@ -137,12 +137,12 @@ final class Backups {
                         : step(node -> node.registry().putKindModel(kind.name(), saved)));
     }
 
-    private CompletableFuture<Topology> wholeMap() {
-        return step(node -> node.admin().currentTopology()).thenApply(map -> {
-            if (map.isRecovering() || map.cluster().getRestoring()) {
+    private CompletableFuture<Topology> wholeMetadata() {
+        return step(node -> node.admin().currentTopology()).thenApply(metadata -> {
+            if (metadata.isRecovering() || metadata.cluster().getRestoring()) {
                 throw new Refusal(Refusal.Code.CONFLICT, "the cluster lacks sensors");
             }
-            return map;
+            return metadata;
         });
     }
 

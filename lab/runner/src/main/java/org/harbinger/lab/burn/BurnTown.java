@@ -13,7 +13,7 @@ import org.harbinger.field.trace.Traces;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
 import org.harbinger.index.Founding;
-import org.harbinger.index.map.Settings;
+import org.harbinger.index.metadata.Settings;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.replay.Replay;
 

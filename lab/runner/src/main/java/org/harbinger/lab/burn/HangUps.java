@@ -8,7 +8,7 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.lab.replay.Replay;
 
 /** Clients that close their connection at any point of a request. */
@@ -19,7 +19,7 @@ record HangUps(Replay replay, RandomGenerator random) {
 
     /** From now on half of the operator's writes hang up early. Each is repeated, on any server, until one succeeds. */
     void onWrites() {
-        replay.client().setWriteTimeouts(usual -> random.nextBoolean() ? usual : drawPatience());
+        replay.client().setWriteTimeouts(usual -> random.nextBoolean() ? usual : drawTimeout());
     }
 
     /** Sends further queries, which wait for readings and whose apps do not, until the result is run. */
@@ -39,12 +39,12 @@ record HangUps(Replay replay, RandomGenerator random) {
                     .withThresholds(1, 0);
             var _ = replay.client()
                     .anyServer()
-                    .call(drawPatience(), (life, loop) -> life.node().search(query, ApiKey.ANONYMOUS, loop));
+                    .call(drawTimeout(), (life, loop) -> life.node().search(query, ApiKey.ANONYMOUS, loop));
             replay.rig().simulation().after(BETWEEN_QUERIES, () -> ask(ended));
         }
     }
 
-    private Duration drawPatience() {
+    private Duration drawTimeout() {
         return Duration.ofNanos(Plan.logUniform(random, 100_000, 1_000_000_000));
     }
 }

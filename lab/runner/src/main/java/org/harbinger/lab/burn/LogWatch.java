@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.harbinger.core.advice.Advice;
+import org.harbinger.core.softstate.SoftState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,7 @@ final class LogWatch implements AutoCloseable {
     private final StandardErrorTap tap;
     private final ByteArrayOutputStream line = new ByteArrayOutputStream();
     private final List<String> surprises = new ArrayList<>();
-    private final @Nullable RuntimeException resetBefore = Advice.lastResetOnThisThread();
+    private final @Nullable RuntimeException resetBefore = SoftState.lastResetOnThisThread();
 
     private LogWatch(boolean echoes) {
         this.tap = StandardErrorTap.open(this::take, echoes);
@@ -43,7 +43,7 @@ final class LogWatch implements AutoCloseable {
     @SuppressWarnings("ReferenceEquality")
     List<String> surprises() {
         List<String> all = new ArrayList<>(surprises);
-        RuntimeException reset = Advice.lastResetOnThisThread();
+        RuntimeException reset = SoftState.lastResetOnThisThread();
         if (reset != null && reset != resetBefore) {
             all.add("log: advice was reset after " + reset + " at "
                     + List.of(reset.getStackTrace()).stream().limit(3).toList());

@@ -5,7 +5,7 @@ package org.harbinger.lab.burn;
  * since no design could spare it.
  *
  * @param forced forced recoveries
- * @param waits steps that force nothing: telling a waiting map to go on, or giving an empty server new seeds
+ * @param waits steps that force nothing: telling waiting metadata to go on, or giving an empty server new seeds
  * @param afterDisasters steps of either kind from a disaster until the cluster is healthy again
  */
 public record OperatorSteps(int forced, int waits, int afterDisasters) {

@@ -13,7 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.harbinger.index.directory.wire.Row;
-import org.harbinger.index.map.wire.Delta;
+import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.StateHeader;

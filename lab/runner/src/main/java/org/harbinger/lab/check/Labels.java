@@ -19,8 +19,8 @@ import org.harbinger.lab.evidence.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
- * No label is surer than its evidence. A predicted match or a rejection follows from its probability, and rests on a word
- * no older than {@code max_age_s}. {@code age_s} is that word's age, and no forecast is sure against a reading of a moment ago.
+ * No label is surer than its evidence. A predicted match or a rejection follows from its probability, and rests on an observation
+ * no older than {@code max_age_s}. {@code age_s} is that observation's age, and no forecast is sure against a reading of a moment ago.
  */
 final class Labels {
     /** Servers' clocks may differ by 5 s, and {@code age_s} is rounded down. */
@@ -58,7 +58,7 @@ final class Labels {
         shown = new Shown[roster.sensors().count()];
     }
 
-    /** Nobody can tell the age of a word that is dated in this stretch, or of any word during it. Call it in order of time. */
+    /** Nobody can tell the age of an observation that is dated in this stretch, or of any observation during it. Call it in order of time. */
     void noteWrongClocks(long fromMillis, long toMillis) {
         Map.Entry<Long, Long> last = wrongClocks.lastEntry();
         wrongClocks.put(last != null && fromMillis <= last.getValue() ? last.getKey() : fromMillis, toMillis);
@@ -96,7 +96,7 @@ final class Labels {
         return named.isPresent() && (inTime || isTimeUnknown(first.askedMillis(), first.receivedMillis()));
     }
 
-    /** Holds each row to what it says itself, and to the operator's word. */
+    /** Holds each row to what it says itself, and to the operator's setting. */
     void checkClaims(Query query, ReceivedPage page, int[] sensors) {
         for (int row = 0; row < sensors.length; row++) {
             if (sensors[row] >= 0) {
@@ -231,7 +231,7 @@ final class Labels {
                 || (mostAgeMillis <= MOMENT_MILLIS && against > MOST_AGAINST_A_MOMENT + ROUNDING);
     }
 
-    /** The operator's word that a sensor is out of service needs no other evidence. */
+    /** The operator's setting that a sensor is out of service needs no other evidence. */
     private boolean isExcused(ReceivedPage page, int row, int sensor) {
         return page.answer().rows().probability(row) == 0
                 && roster.mayBeOutOfService(sensor, page.askedMillis(), page.receivedMillis());

@@ -11,7 +11,7 @@ import org.harbinger.api.Rows;
  * @param receivedNanos the moment of {@code receivedMillis}, on the clock of the rows' {@code verifiedUntilNanos}
  */
 public record ReceivedPage(Answer answer, long askedMillis, long receivedMillis, long receivedNanos) {
-    /** When the answer was sent. A server's word counts only as far as the lab's own clock allows. */
+    /** When the answer was sent. A server's timestamp counts only as far as the lab's own clock allows. */
     public long sentMillis() {
         return Math.clamp(answer.sentAtMillis(), askedMillis, Math.max(askedMillis, receivedMillis));
     }

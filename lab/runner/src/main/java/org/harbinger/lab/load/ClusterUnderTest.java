@@ -40,7 +40,7 @@ public interface ClusterUnderTest {
     Clock clock();
 
     /** For how long the driver repeats a call before it gives the run up. */
-    default long patienceNanos() {
+    default long timeoutNanos() {
         return 300_000_000_000L;
     }
 

@@ -16,7 +16,7 @@ public final class Retry {
     public static <T> CompletableFuture<T> untilDone(
             ClusterUnderTest cluster, Supplier<? extends CompletableFuture<? extends T>> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        long deadlineNanos = cluster.clock().monotonicNanos() + cluster.patienceNanos();
+        long deadlineNanos = cluster.clock().monotonicNanos() + cluster.timeoutNanos();
         cluster.loop().execute(() -> attempt(cluster, call, deadlineNanos, result));
         return result;
     }

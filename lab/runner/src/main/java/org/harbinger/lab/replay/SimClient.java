@@ -30,7 +30,7 @@ import org.harbinger.runtime.Loop;
 /** The apps and the operator of a simulated cluster. Each call of the operator goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
     public static final Duration OPERATOR_TIMEOUT =
-            Duration.ofNanos(Registry.PATIENCE_NANOS).plusSeconds(5);
+            Duration.ofNanos(Registry.TIMEOUT_NANOS).plusSeconds(5);
     public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PATIENCE = Duration.ofMinutes(30);
     private static final Duration LONGEST_RUN = Duration.ofDays(60);
@@ -83,7 +83,7 @@ public final class SimClient implements ClusterUnderTest {
     }
 
     @Override
-    public long patienceNanos() {
+    public long timeoutNanos() {
         return PATIENCE.toNanos();
     }
 

@@ -14,7 +14,7 @@ import org.harbinger.api.SpareRows;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.map.ApiKey;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.lab.load.AsSent;
 import org.harbinger.runtime.Host;

@@ -13,7 +13,7 @@ import org.harbinger.field.scenario.Event.Fault;
 import org.harbinger.field.world.City;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
-import org.harbinger.index.map.Topology;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.lab.load.Machines;
 import org.harbinger.lab.load.Schedule;
 import org.harbinger.lab.replay.Replay;
@@ -70,7 +70,7 @@ final class Loss implements Machines {
             if (!repairing) {
                 replay.client()
                         .call(node -> CompletableFuture.completedFuture(node.topology()))
-                        .thenAccept(map -> topology = map);
+                        .thenAccept(metadata -> topology = metadata);
             }
             replay.client().status().thenAccept(status -> note(fault, status, repairing));
             if (!(repairing && spares) && Double.isNaN(repairSeconds) && atMillis < fault.atMillis() + COUNTED_MILLIS) {

@@ -19,8 +19,8 @@ import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.ReadPoint;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.core.advice.Advice;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.softstate.SoftState;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Contacts;
@@ -295,7 +295,7 @@ public final class Bugs {
 
         @Replaces(call = "Advice.requireFinite", in = "core.plan.Prices")
         public static void requireFinite(double number) {
-            Advice.requireFinite(++calls == 20 ? Double.NaN : number);
+            SoftState.requireFinite(++calls == 20 ? Double.NaN : number);
         }
 
         private PriceNotFinite() {}

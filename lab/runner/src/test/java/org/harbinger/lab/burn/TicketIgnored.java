@@ -1,7 +1,7 @@
 package org.harbinger.lab.burn;
 
 import org.harbinger.index.calls.WriteOrder;
-import org.harbinger.index.map.wire.WriteStamp;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
 
 /** A planted bug, like those in {@link Bugs}: a write to a sensor is saved though one with a later ticket was saved first. */

@@ -1,0 +1,334 @@
+package org.harbinger.core.forecast;
+
+import org.harbinger.api.Family;
+
+/**
+ * A count or a continuous value. It either stands by or follows, and then goes the district's distance times a gain of
+ * its own. Readings are judged by Student's t with two degrees of freedom, so one wild sensor proves little.
+ */
+final class LevelShiftResponse extends ShiftResponse {
+    /** A move's size is taken to be uniform in its logarithm, over three powers of ten each way. */
+    private static final float SIZES_PER_LOG = 0.07f;
+    /** However often a sensor has shown its gain, the next may differ by this much of it. */
+    private static final float LEAST_GAIN_DOUBT = 0.04f;
+    /** The logistic function of this many times a normal deviate has the slope of the normal distribution at its middle. */
+    private static final float LOGISTIC_SPREAD = 1.6f;
+
+    /**
+     * A move is this many usual swings at least. Swings differ less between sensors on a logarithmic scale, and counts
+     * have fewer spikes to be mistaken for a move.
+     */
+    private static final float LEAST_SWINGS = 10;
+
+    private static final float LEAST_LOG_SWINGS = 6;
+    private static final float LEAST_COUNT_SWINGS = 3;
+
+    /**
+     * One timing serves all of a hypothesis's moves. A sensor that has moved already changes it only by a reading that spans this
+     * share of the largest. Its jitter would otherwise put that move off to the future, or back before others' last readings.
+     */
+    private static final float LEAST_TIMING_SHARE = 0.3f;
+
+    private final Scale scale;
+
+    // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
+    private float ownChange;
+    private float ownSpread;
+    private float stepSpread;
+    /** The gain that its size suggests, before any reading has shown its own. */
+    private float sizeGain;
+
+    private float sizeGainVariance;
+
+    // What it does under the hypothesis in hand: the chance that it follows and, if so, its gain and its further
+    // change.
+    private float follows;
+    private float gain;
+    private float change;
+    private float changeVariance;
+    private boolean untested;
+
+    LevelShiftResponse(SensorModel model, Curve curve, Scale scale) {
+        super(model, curve);
+        this.scale = scale;
+    }
+
+    @Override
+    void lookAt(long millis) {
+        super.lookAt(millis);
+        curve.summarise(ageMillis);
+        float least = model.kind.family() == Family.COUNT ? 0.5f : 0.3f * curve.unit;
+        ownChange = scale.between(track.value, track.value + curve.centre);
+        ownSpread = onScale(track.value, Math.max(least, curve.spread) * scale.unrest());
+        // The swing may have been swollen by the very move that is being judged.
+        float usual = Math.max(least / 10, Math.min(curve.unit, 6 * model.profile.speed()));
+        stepSpread = onScale(scale.isLogarithmic() ? Math.max(track.value, track.anchorValue) : 0, usual);
+        sizeGain = scale.isLogarithmic() ? 1 : scale.sizeEffect.gain(size());
+        sizeGainVariance = scale.isLogarithmic() ? 0 : scale.sizeEffect.gainVariance(size());
+    }
+
+    /** How far it may stray from the distance expected of its size, as a squared share of that. */
+    private float variety(ChangepointHypothesis hypothesis) {
+        return hypothesis.uptake.variety() * smallness() + sizeGainVariance / (sizeGain * sizeGain);
+    }
+
+    /** A sensor that is expected to go less far than the usual one may still stray as far as that. */
+    private float smallness() {
+        return Math.max(1, 1 / (sizeGain * sizeGain));
+    }
+
+    /** The most that a count holds, or about what a continuous value reads in calm. */
+    private float size() {
+        if (model.kind.family() != Family.COUNT) {
+            return track.anchorValue;
+        }
+        return capacity > 0 ? capacity : model.profile.highest();
+    }
+
+    @Override
+    void teachSize(ChangepointHypothesis hypothesis, double value) {
+        if (scale.isLogarithmic()) {
+            return;
+        }
+        scale.sizeEffect.noteSize(size());
+        place(hypothesis);
+        follow(hypothesis);
+        // Small sensors come to the end of their range first, and those that did not would pass for sluggish.
+        boolean hadRoom = withinRange(track.value, 1.5f * change) == 1.5f * change;
+        if (untested && hadRoom && follows > 0.8f && change * change > 4 * ownSpread * ownSpread) {
+            float usual = change / sizeGain;
+            float excess = (scale.between(track.value, value) - ownChange - change) / usual;
+            float noise = (ownSpread * ownSpread + changeVariance) / (usual * usual);
+            scale.sizeEffect.learn(size(), Maths.limit(excess, 1), noise);
+        }
+    }
+
+    private float onScale(double value, float spread) {
+        return Math.max(1e-9f, scale.between(value, value + spread));
+    }
+
+    private float varianceFromAnchor() {
+        return stepSpread * stepSpread * (0.2f + 1000 * track.anchorSeconds / Profile.STEP_MILLIS);
+    }
+
+    private static float density(float error, float variance) {
+        float widened = 2 * variance + error * error;
+        return variance / widened / Maths.sqrt(widened) + Float.MIN_NORMAL;
+    }
+
+    /** As much of a distance as a value has room to go. */
+    private float withinRange(double value, float distance) {
+        return Math.max(
+                scale.between(value, model.kind.min()), Math.min(distance, scale.between(value, topFor(value))));
+    }
+
+    /** What has gone on unseen past the top is forecast too, so this must be where {@link Chances} cuts a forecast off. */
+    private double topFor(double value) {
+        if (model.kind.family() != Family.COUNT) {
+            return model.kind.max();
+        }
+        if (capacity == FULL_AT_RECORD) {
+            return Math.max(value, model.profile.highest());
+        }
+        return capacity > 0 && value <= capacity ? Math.min(capacity, model.kind.max()) : model.kind.max();
+    }
+
+    private float followedDensity(ChangepointHypothesis hypothesis, float usual) {
+        float distance = sizeGain * usual;
+        float error = scale.between(track.anchorValue, track.value) - withinRange(track.anchorValue, distance);
+        return hypothesis.uptake.shareAt(east, north)
+                * density(
+                        error,
+                        varianceFromAnchor()
+                                + hypothesis.stagger(anchorMillis, lastMillis)
+                                + variety(hypothesis) * distance * distance);
+    }
+
+    @Override
+    float likelihoodOfLast(ChangepointHypothesis hypothesis, float distance) {
+        float stoodBy = density(scale.between(track.anchorValue, track.value), varianceFromAnchor());
+        return followedDensity(hypothesis, distance) + (1 - hypothesis.uptake.shareAt(east, north)) * stoodBy;
+    }
+
+    @Override
+    float shareMoved(ChangepointHypothesis hypothesis) {
+        return hypothesis.confirmations() < CONFIRMATIONS ? 0 : hypothesis.share();
+    }
+
+    @Override
+    float noise() {
+        return Maths.square(leastMove());
+    }
+
+    @Override
+    float clarity() {
+        return 1;
+    }
+
+    @Override
+    float leastMove() {
+        float swings = model.kind.family() == Family.COUNT
+                ? LEAST_COUNT_SWINGS
+                : scale.isLogarithmic() ? LEAST_LOG_SWINGS : LEAST_SWINGS;
+        return swings * scale.usualSwing() * scale.unrest() * Maths.exp(Math.max(0, curve.widening));
+    }
+
+    @Override
+    boolean followed(ChangepointHypothesis hypothesis, double value) {
+        // Where few sensors move together, that is part of their ordinary lives.
+        float distance = hypothesis.distance(fromMillis, nowMillis);
+        return hypothesis.uptake.shareAt(east, north) > 0.5f
+                && distance * distance > 2 * ownSpread * ownSpread
+                && scale.between(track.value, value) * distance >= 0;
+    }
+
+    @Override
+    boolean isFarFromAnchor(float distance) {
+        return distance * distance > 2 * varianceFromAnchor();
+    }
+
+    private void follow(ChangepointHypothesis hypothesis) {
+        float usualBefore = hypothesis.distance(anchorMillis, fromMillis);
+        float before = sizeGain * usualBefore;
+        float since = sizeGain * hypothesis.distance(fromMillis, nowMillis);
+        follows = hypothesis.uptake.shareAt(east, north);
+        gain = 1;
+        float gainVariance = variety(hypothesis);
+        float unseen = 0;
+        float unseenVariance = 0;
+        untested = !isFarFromAnchor(before);
+        if (before != 0) {
+            follows = followedDensity(hypothesis, usualBefore) / likelihoodOfLast(hypothesis, usualBefore);
+            float shown = scale.between(track.anchorValue, track.value);
+            float shared = variety(hypothesis) * before * before + hypothesis.variance(anchorMillis, fromMillis);
+            float trust = shared / (shared + varianceFromAnchor() + hypothesis.stagger(anchorMillis, fromMillis));
+            boolean stopped = withinRange(track.value, before) == 0;
+            gain = Math.clamp(1 + trust * (shown / before - 1), 0, 4);
+            if (stopped) {
+                // An empty dock has gone on moving unseen, and the more likely so the keener a follower it is.
+                gain = Math.max(gain, 1) + Maths.sqrt(hypothesis.uptake.variety()) / 2;
+                unseen = before * Math.max(0, gain - shown / before);
+                unseenVariance = unseen * unseen / 8 + varianceFromAnchor() / 2;
+            }
+            gainVariance *= 1 - trust;
+        }
+        change = gain * since;
+        change += unseen;
+        gain *= sizeGain;
+        changeVariance = (gainVariance + Maths.square(LEAST_GAIN_DOUBT)) * since * since
+                + unseenVariance
+                + gain
+                        * gain
+                        * (hypothesis.variance(fromMillis, nowMillis) + hypothesis.stagger(fromMillis, nowMillis));
+    }
+
+    @Override
+    float atLeastFromPlace(ChangepointHypothesis hypothesis, double edge, float alone) {
+        follow(hypothesis);
+        if (changeVariance == 0) {
+            return alone;
+        }
+        // The sensor's own distribution, moved, gives way to a plain bell as the doubt about the move outgrows it.
+        float ownVariance = ownSpread * ownSpread;
+        float blurred = changeVariance / (changeVariance + ownVariance);
+        float needed = scale.between(track.value, track.value + curve.changeTo(track.value, edge));
+        float spread = Maths.sqrt(ownVariance + changeVariance);
+        float bell = Maths.sigmoid((ownChange + change - needed) * LOGISTIC_SPREAD / spread);
+        float moved = blurred > 0.9f
+                ? bell
+                : curve.atLeast(track.value + scale.changeOf(track.value, change), edge, ageMillis);
+        return alone + follows * (moved + blurred * (bell - moved) - alone);
+    }
+
+    @Override
+    float teachFromPlace(ChangepointHypothesis hypothesis, double value, LearningRules rules) {
+        float surprise = scale.between(track.value, value) - ownChange;
+        float alone = density(surprise, ownSpread * ownSpread);
+        follow(hypothesis);
+        if (changeVariance == 0) {
+            return alone;
+        }
+        boolean stopped = withinRange(value, change) == 0;
+        float error = stopped && (surprise - change) * change < 0 ? 0 : surprise - change;
+        float variance = ownSpread * ownSpread + changeVariance;
+        float expected = stopped && error == 0 ? ownSpread * ownSpread : variance;
+        float followed = follows * density(error, expected);
+        float likelihood = followed + (1 - follows) * alone;
+        float credit = followed / likelihood;
+        // A value that has come to the end of its range says only that the move was at least so large.
+        float weight = stopped && error == 0 ? 0 : credit * Math.min(1, 3 / (2 + error * error / variance));
+        float doubt =
+                gain * gain * (hypothesis.variance(fromMillis, nowMillis) + hypothesis.stagger(fromMillis, nowMillis));
+        if (untested && !(stopped && value == track.value) && change * change > 4 * ownSpread * ownSpread) {
+            float strayed = (error * error - ownSpread * ownSpread - doubt) / (change * change * smallness());
+            hypothesis.uptake.witness(
+                    east,
+                    north,
+                    credit,
+                    weight == 0 ? hypothesis.uptake.variety() : Math.clamp(strayed, -0.2f, 0.6f),
+                    rules);
+        }
+        float staggered = gain * gain * hypothesis.stagger(fromMillis, nowMillis) / variance;
+        float staggerSlope = follows * staggered * (3 * error * error / (2 * variance + error * error) - 0.7f);
+        float perDelay = gain * (hypothesis.pace(fromMillis) - hypothesis.pace(nowMillis));
+        float spanned = Math.max(Math.abs(change), Math.abs(surprise));
+        if (!rules.keepsMoves() || untested || spanned > LEAST_TIMING_SHARE * hypothesis.largestReach(nowMillis)) {
+            hypothesis.uptake.time(east, north, weight * perDelay * error / variance, staggerSlope);
+        }
+        hypothesis.confirm(change * change > 4 * ownSpread * ownSpread && weight > 0 ? credit : 0);
+        hypothesis.correct(fromMillis, nowMillis, weight * gain * error / variance, weight * gain * gain / variance);
+        return likelihood;
+    }
+
+    @Override
+    void suggest(
+            ChangepointHypothesis hypothesis, double value, long startMillis, LearningRules rules, Suggestions out) {
+        place(hypothesis);
+        follow(hypothesis);
+        float surprise = scale.between(track.value, value) - ownChange;
+        boolean trusted = follows > 0.5f;
+        float left = surprise - (trusted ? change : 0);
+        float variance = ownSpread * ownSpread + (trusted ? changeVariance : 0);
+        scale.noteSurprise(left * scale.unrest() / Maths.sqrt(variance));
+        if (startMillis <= track.lastMillis) {
+            return;
+        }
+        if (left * left > 9 * variance
+                && (hypothesis.confirmations() < 2 * CONFIRMATIONS || hypothesis.share() < 0.7f)) {
+            suggestSlopeForStep(hypothesis, surprise, out);
+        }
+        // Where most have moved, one that stood by says nothing of what they do next. Small changes are weather.
+        if (left * left < 4 * variance || Math.abs(left) < leastMove() || (!trusted && hypothesis.share() > 0.5f)) {
+            return;
+        }
+        float size = left / Math.max(gain, 0.5f);
+        float doubt = Maths.sqrt(variance + hypothesis.uptake.variety() * size * size);
+        float likelihood = SIZES_PER_LOG / 2 / Math.abs(left);
+        out.add(hypothesis, Move.step(startMillis, size, doubt), likelihood);
+        // A slope is too small to see at first, so it began somewhat earlier.
+        long slopeMillis =
+                Math.max(track.lastMillis, startMillis - (long) (1000 * hypothesis.uptake.stepStaggerSeconds()));
+        float seconds = (nowMillis - slopeMillis) / 1000f;
+        if (rules.keepsMoves()) {
+            // On the clock of a sensor that the front reaches late, next to no time may have passed, or less than none.
+            seconds = Math.max(seconds, (atMillis - slopeMillis) / 1000f);
+        }
+        float pace = hypothesis.pace(nowMillis) + size / seconds;
+        out.add(hypothesis, Move.slope(slopeMillis, pace, size / seconds / 1.5f), likelihood);
+    }
+
+    /** The first readings on a slope look like a step, until a sensor goes further. */
+    private void suggestSlopeForStep(ChangepointHypothesis hypothesis, float surprise, Suggestions out) {
+        boolean stepped = !hypothesis.isCalm() && hypothesis.lastMade().isStep();
+        if (stepped
+                && hypothesis.turnMillis() > nowMillis - Profile.STEP_MILLIS / 2
+                && hypothesis.last().size() * surprise > 0) {
+            long startMillis = hypothesis.turnMillis() - (long) (1000 * hypothesis.uptake.stepStaggerSeconds());
+            ChangepointHypothesis without = hypothesis.withoutLast();
+            float pace = 1000 * surprise / Math.max(1000, nowMillis - Math.max(startMillis, lastMillis));
+            if (startMillis > without.turnMillis()) {
+                out.revise(without, Move.slope(startMillis, pace, pace / 2), 0.5f / Math.abs(surprise));
+            }
+        }
+    }
+}

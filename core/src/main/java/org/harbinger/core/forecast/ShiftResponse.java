@@ -1,0 +1,199 @@
+package org.harbinger.core.forecast;
+
+import java.util.List;
+import org.harbinger.api.Family;
+
+/**
+ * How one sensor would follow a {@link ChangepointHypothesis} of its district, from its last reading on. For one thread at a time, and
+ * for the sensor whose model and curve are loaded.
+ *
+ * <p>The sensor's <em>anchor</em> is its reading from before the district moved. What it did between that and its last
+ * reading shows whether it follows, and how far, and so what it will give back when the move is undone.
+ */
+abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftResponse {
+    /** Stands for a capacity of the most that the sensor has been seen to hold. */
+    static final int FULL_AT_RECORD = -1;
+
+    /** Neighbours hear of a turn once this many readings have borne it out. */
+    static final float CONFIRMATIONS = 5;
+
+    private static final long STAGGER_REACH_MILLIS = 150_000;
+    private static final float LEAST_CHANCE = 0.02f;
+
+    /** Between these parts of a distance, a hypothesis goes from missing it to having it. A few sensors show it no more exactly. */
+    private static final float LEAST_PART = 0.6f;
+
+    private static final float MOST_PART = 0.8f;
+
+    final SensorModel model;
+    final Track track;
+    final Curve curve;
+
+    /** The moment of the forecast or the reading, and the last reading's age then. */
+    long atMillis;
+
+    long ageMillis;
+    /** From the district's centre, in its radii. */
+    float east;
+
+    float north;
+
+    /** As {@link #standAt} takes it. */
+    int capacity;
+
+    // Times on the clock of the hypothesis in hand, which runs late for a sensor that its front reaches late.
+    long anchorMillis;
+    long lastMillis;
+    long nowMillis;
+    /** The last reading's time, or else that of a step which came sooner or later here than in the district. */
+    long fromMillis;
+
+    /** The other side of such a step, and the chance of that. */
+    private long otherFromMillis;
+
+    private float otherChance;
+
+    ShiftResponse(SensorModel model, Curve curve) {
+        this.model = model;
+        this.track = model.track;
+        this.curve = curve;
+    }
+
+    static ShiftResponse of(SensorModel model, Curve curve, Scale scale) {
+        return model.kind.family() == Family.TWO_STATE
+                ? new StateShiftResponse(model, curve)
+                : new LevelShiftResponse(model, curve, scale);
+    }
+
+    /** Whether the hypothesis could change the forecast of a sensor last read at that time. */
+    static boolean concerns(ChangepointHypothesis hypothesis, long lastMillis) {
+        return !hypothesis.isCalm()
+                && (hypothesis.last().lastMillis() > lastMillis - STAGGER_REACH_MILLIS
+                        || hypothesis.level(lastMillis) != 0);
+    }
+
+    /** Call first, once the model and the curve for that moment are loaded. */
+    void lookAt(long millis) {
+        atMillis = millis;
+        ageMillis = track.ageMillis(millis);
+    }
+
+    /**
+     * Call for each sensor, before {@link #lookAt}.
+     *
+     * @param capacity the most that a count can hold, 0 if that is unknown, or {@link #FULL_AT_RECORD}
+     */
+    final void standAt(District district, double lat, double lon, int capacity) {
+        this.capacity = capacity;
+        east = district.eastOf(lon);
+        north = district.northOf(lat);
+    }
+
+    /** The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone. */
+    final float atLeast(List<ChangepointHypothesis> hypotheses, double edge, float alone) {
+        float sum = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            place(hypothesis);
+            float chance = atLeastFromPlace(hypothesis, edge, alone);
+            if (otherChance * hypothesis.weight > LEAST_CHANCE) {
+                fromMillis = otherFromMillis;
+                chance += otherChance * (atLeastFromPlace(hypothesis, edge, alone) - chance);
+            }
+            sum += hypothesis.weight * chance;
+        }
+        // Values near the limits of a float can overflow.
+        return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
+    }
+
+    /** From 0 to 1, how surely the hypotheses take the sensor most of a distance, from its last reading until now. */
+    final float chanceOfGoing(List<ChangepointHypothesis> hypotheses, float distance) {
+        float sum = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            place(hypothesis);
+            float part = hypothesis.distance(fromMillis, nowMillis) / distance;
+            float goes = Math.clamp((part - LEAST_PART) / (MOST_PART - LEAST_PART), 0, 1);
+            sum += goes * hypothesis.weight;
+        }
+        return sum;
+    }
+
+    /** Corrects the hypothesis by a reading, and returns the reading's likelihood under it as it was. */
+    final float teach(ChangepointHypothesis hypothesis, double value, LearningRules rules) {
+        place(hypothesis);
+        return teachFromPlace(hypothesis, value, rules);
+    }
+
+    /** Teaches the shard's {@link SizeEffect} by a reading, before the hypothesis has learnt that. */
+    void teachSize(ChangepointHypothesis hypothesis, double value) {}
+
+    /** Whether the hypothesis moved this sensor between its anchor and its last reading, so that the anchor is to be kept. */
+    final boolean wasMoved(ChangepointHypothesis hypothesis) {
+        place(hypothesis);
+        return isFarFromAnchor(hypothesis.distance(anchorMillis, fromMillis));
+    }
+
+    /** Whether the hypothesis, more than the sensor's own life, explains a reading. */
+    final boolean isMoved(ChangepointHypothesis hypothesis, double value) {
+        place(hypothesis);
+        return followed(hypothesis, value);
+    }
+
+    /** Whether a reading shows that the sensor went with a district that has moved. */
+    abstract boolean followed(ChangepointHypothesis hypothesis, double value);
+
+    /** Works out on which side of a step the last reading fell, from the time and from what it showed. */
+    final void place(ChangepointHypothesis hypothesis) {
+        long delayMillis = hypothesis.uptake.delayMillis(east, north);
+        nowMillis = atMillis - delayMillis;
+        lastMillis = track.lastMillis - delayMillis;
+        anchorMillis = lastMillis - (long) (1000 * track.anchorSeconds);
+        fromMillis = lastMillis;
+        otherChance = 0;
+        long stepMillis = hypothesis.stepNear(fromMillis, STAGGER_REACH_MILLIS);
+        if (stepMillis == Track.NEVER || stepMillis <= anchorMillis) {
+            return;
+        }
+        float lead = (fromMillis - stepMillis) / (1000 * hypothesis.uptake.stepStaggerSeconds());
+        float prior = 0.5f + 0.5f * lead / Maths.sqrt(1 + lead * lead);
+        float after = prior * likelihoodOfLast(hypothesis, hypothesis.distance(anchorMillis, stepMillis));
+        float before = (1 - prior) * likelihoodOfLast(hypothesis, hypothesis.distance(anchorMillis, stepMillis - 1));
+        fromMillis = after > before ? stepMillis : stepMillis - 1;
+        otherFromMillis = after > before ? stepMillis - 1 : stepMillis;
+        otherChance = Math.min(after, before) / (after + before + Float.MIN_NORMAL);
+    }
+
+    /** From 0 to 1, how much of its district a hypothesis has been seen to move. */
+    abstract float shareMoved(ChangepointHypothesis hypothesis);
+
+    /** Anything smaller is weather. */
+    abstract float leastMove();
+
+    /** The variance of what one reading says of a distance, for an ordinary sensor that follows. */
+    abstract float noise();
+
+    /** From 0 to 1, how far one reading goes toward telling a move from none. */
+    abstract float clarity();
+
+    /** Of the last reading given the anchor, if the district went this far between them. */
+    abstract float likelihoodOfLast(ChangepointHypothesis hypothesis, float distance);
+
+    /** Whether a distance stands out from what the sensor did alone between its anchor and its last reading. */
+    abstract boolean isFarFromAnchor(float distance);
+
+    abstract float atLeastFromPlace(ChangepointHypothesis hypothesis, double edge, float alone);
+
+    abstract float teachFromPlace(ChangepointHypothesis hypothesis, double value, LearningRules rules);
+
+    /** Offers the moves that would explain a reading which the hypothesis does not, had they begun at that time. */
+    abstract void suggest(
+            ChangepointHypothesis hypothesis, double value, long startMillis, LearningRules rules, Suggestions out);
+
+    /** Takes hypotheses that would explain a reading. */
+    interface Suggestions {
+        /** The likelihood is the reading's, averaged over the sizes that such a move might have had. */
+        void add(ChangepointHypothesis before, Move move, float likelihood);
+
+        /** Takes a new account of a move that the hypothesis already has. */
+        void revise(ChangepointHypothesis without, Move move, float likelihood);
+    }
+}

@@ -1,2 +1,0 @@
-/** The cluster map: servers, groups, gateways, kinds, keys and settings, and each server's cached copy of it. */
-package org.harbinger.index.map;

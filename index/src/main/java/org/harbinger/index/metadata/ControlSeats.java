@@ -1,0 +1,102 @@
+package org.harbinger.index.metadata;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.index.metadata.wire.WatchReply;
+
+/**
+ * Decides which servers may go on as the cluster while the metadata has no leader. The <i>control seats</i> are the metadata voters.
+ *
+ * <p>The two rules here belong together. A restart hears so many seats that two of any majority are among them. A forced
+ * recovery is either saved on such a majority, or else counts as a new cluster, which must assume that the old one still runs.
+ * docs/contributing/replication.md has the argument.
+ *
+ * @param newest the newest copy of the metadata on any server that answered
+ * @param replies by server, from those that answered
+ */
+public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
+    /**
+     * Why the metadata must not elect a leader yet, beyond what the restart gate asks of every group.
+     *
+     * @param wasAway whether this server was stopped for long enough to have been written off
+     */
+    public Optional<String> doubt(boolean wasAway) {
+        if (newest.version() == 0) {
+            return Optional.empty(); // The cluster is being created.
+        }
+        // The gate allows for one old disk. These majorities also catch most cases in which several were put back.
+        for (List<String> servers : List.of(newest.serverNames(), newest.membersOf(Topology.METADATA_GROUP))) {
+            if (!isMajority(replies.keySet(), servers)) {
+                return Optional.of("no answer from " + String.join(", ", silent(servers))
+                        + ", which may know of a later membership");
+            }
+        }
+        return wasAway ? doubtOfRecovery() : Optional.empty();
+    }
+
+    /** The servers that answered with a whole replica of the metadata. */
+    public List<String> intact() {
+        return replies.keySet().stream()
+                .filter(server -> replyOf(server).getMetadataVotersCount() > 0)
+                .sorted()
+                .toList();
+    }
+
+    /** Whether the silent servers can never go on by themselves, now that {@code informed} have saved a recovery. */
+    public boolean shutOutTheRest(Collection<String> informed) {
+        return !informed.isEmpty()
+                && isMajority(replies.keySet(), newest.serverNames())
+                && intact().stream()
+                        .allMatch(seat -> isMajority(informed, replyOf(seat).getMetadataVotersList()));
+    }
+
+    /**
+     * Among three servers, two failures are enough for a recovery from a minority. So such a cluster rules that out too, by
+     * hearing every server from the folder that it had, unless a seat has been running all along.
+     */
+    private Optional<String> doubtOfRecovery() {
+        List<String> intact = intact();
+        if (newest.servers().size() > Replicas.SMALLEST_SIZE
+                || intact.stream().anyMatch(seat -> !replyOf(seat).getWasAway())) {
+            return Optional.empty();
+        }
+        List<String> doubts = new ArrayList<>();
+        for (Server server : newest.servers()) {
+            if (!replies.containsKey(server.name())) {
+                doubts.add(server.name() + ", which does not answer");
+            } else if (!intact.contains(server.name()) && mayHaveForgotten(server)) {
+                doubts.add(server.name() + ", which has lost its data");
+            }
+        }
+        return doubts.isEmpty()
+                ? Optional.empty()
+                : Optional.of("while its servers were stopped, a forced recovery may have gone on from "
+                        + String.join(", or from ", doubts));
+    }
+
+    /** Without a replica of the metadata, a folder that took part in a recovery shows it by its copy of the metadata, or its epoch. */
+    private boolean mayHaveForgotten(Server server) {
+        WatchReply reply = replyOf(server.name());
+        boolean sameFolder = server.folder() == 0
+                ? !newest.membersOf(Topology.METADATA_GROUP).contains(server.name())
+                : server.folder() == reply.getServer().getFolder();
+        return !sameFolder || reply.getEpoch() > newest.epoch();
+    }
+
+    private WatchReply replyOf(String server) {
+        return replies.getOrDefault(server, WatchReply.getDefaultInstance());
+    }
+
+    private List<String> silent(List<String> servers) {
+        return servers.stream().filter(server -> !replies.containsKey(server)).toList();
+    }
+
+    private static boolean isMajority(Collection<String> some, List<String> all) {
+        return 2 * some.size() > all.size()
+                && 2 * all.stream().filter(some::contains).count() > all.size();
+    }
+}

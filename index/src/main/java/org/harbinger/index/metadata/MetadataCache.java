@@ -1,0 +1,231 @@
+package org.harbinger.index.metadata;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.GroupReads;
+import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.metadata.wire.Change;
+import org.harbinger.index.metadata.wire.ChangeResult;
+import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.Watch;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This server's copy of the metadata, which only moves forward unless the server is written off, and the way to read or change the real one. Thread-safe.
+ * The copy is also on disk, so a server can restart and answer queries while the metadata group is down.
+ */
+public final class MetadataCache {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final long SAVE_DELAY_NANOS = 500_000_000;
+
+    private final Host host;
+    private final Loop loop;
+    private final Rpc rpc;
+    private final Replicas replicas;
+    private final MetadataFile file;
+    private final GroupReads<Delta> reads;
+    private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
+    private final AtomicInteger timesForgotten = new AtomicInteger();
+    private volatile Topology topology;
+    private volatile long ledSinceNanos;
+    /** Whether a save is planned or under way; owned by the loop. */
+    private boolean saving;
+
+    private CompletableFuture<Topology> lastSave = CompletableFuture.completedFuture(Topology.EMPTY);
+
+    public MetadataCache(Host host, Rpc rpc, Replicas replicas) throws IOException {
+        this.host = host;
+        this.loop = host.loops().getFirst();
+        this.rpc = rpc;
+        this.replicas = replicas;
+        this.file = new MetadataFile(host.disk());
+        this.topology = file.load();
+        this.reads =
+                new GroupReads<>(rpc, replicas, Service.READ_METADATA, Delta.parser(), MetadataCache::changesSince);
+        listeners.add(delta -> saveSoon());
+    }
+
+    public Topology topology() {
+        return topology;
+    }
+
+    /** The loop on which listeners run. */
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Has {@code listener} told of each change, in order, after {@link #topology} shows it. */
+    public void listen(Consumer<Delta> listener) {
+        listeners.add(listener);
+    }
+
+    /** Completes on {@link #loop} as soon as this copy passes {@code test}, which may be never. */
+    public CompletableFuture<Void> when(Predicate<Topology> test) {
+        CompletableFuture<Void> passed = new CompletableFuture<>();
+        Runnable check = () -> {
+            if (test.test(topology)) {
+                passed.complete(null);
+            }
+        };
+        Consumer<Delta> listener = delta -> check.run();
+        listeners.add(listener);
+        loop.execute(check);
+        return passed.whenComplete((result, failure) -> listeners.remove(listener));
+    }
+
+    /** The machine of this server's replica of the metadata. What it applies is committed, so it feeds this copy. */
+    public StateMachine newMachine() {
+        return new MetadataMachine(
+                applied -> adopt(applied.since(topology.version())),
+                () -> ledSinceNanos = host.clock().monotonicNanos());
+    }
+
+    /** When this server last became the metadata leader. */
+    long ledSinceNanos() {
+        return ledSinceNanos;
+    }
+
+    /**
+     * Runs a user's request, as {@link RetryDeadline#run} does, unless this server has yet to join a cluster. If this copy is
+     * forgotten meanwhile, the request may have seen an empty map, and what it made of that is not passed on.
+     */
+    public <T> CompletableFuture<T> serve(Function<RetryDeadline, CompletableFuture<T>> request) {
+        return RetryDeadline.run(host, RetryDeadline.USUAL_NANOS, deadline -> {
+            int forgottenBefore = timesForgotten.get();
+            topology.requireJoined();
+            return Futures.attempt(() -> request.apply(deadline)).handle((value, failure) -> {
+                if (timesForgotten.get() != forgottenBefore) {
+                    throw new Refusal(Refusal.Code.UNAVAILABLE, "a forced recovery has written this server off");
+                }
+                if (failure != null) {
+                    throw new CompletionException(Futures.cause(failure));
+                }
+                return value;
+            });
+        });
+    }
+
+    /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
+    public CompletableFuture<Topology> refresh() {
+        Watch since = Watch.newBuilder().setVersion(topology.version()).build();
+        return reads.ask(Topology.METADATA_GROUP, hints(), since).thenApply(delta -> adopt(since, delta));
+    }
+
+    /**
+     * Writes the entries that {@code change} derives from the current metadata, and gives the metadata with them. Tries once:
+     * if one of them is changed meanwhile, it fails in a way that {@link RetryDeadline} repeats.
+     */
+    public CompletableFuture<Topology> edit(Function<Topology, Collection<Entry>> change) {
+        return refresh().thenCompose(seen -> write(seen, change.apply(seen)));
+    }
+
+    /** As {@link #edit(Function)}, until it succeeds or its author no longer waits for it. */
+    public CompletableFuture<Topology> edit(RetryDeadline deadline, Function<Topology, Collection<Entry>> change) {
+        return deadline.retry(() -> edit(seen -> {
+            deadline.requireStillWanted();
+            return change.apply(seen);
+        }));
+    }
+
+    /** Writes {@code entries} if none has changed since {@code seen}; otherwise as {@link #edit}. */
+    public CompletableFuture<Topology> write(Topology seen, Collection<Entry> entries) {
+        if (entries.isEmpty()) {
+            return CompletableFuture.completedFuture(seen);
+        }
+        Change.Builder change = Change.newBuilder();
+        entries.forEach(entry -> change.addEntries(entry.toBuilder().setVersion(seen.versionOf(entry))));
+        return replicas.submit(Topology.METADATA_GROUP, hints(), change.build().toByteString(), SUBMIT_TIMEOUT)
+                .thenCompose(result -> Futures.parse(ChangeResult.parser(), result)
+                                .getApplied()
+                        ? refresh()
+                        : CompletableFuture.failedFuture(RetryDeadline.notYet("the map was changed meanwhile")));
+    }
+
+    /** Takes changes that another copy has. They must be all of those since some version that this copy has had. */
+    public synchronized Topology adopt(Delta delta) {
+        if (delta.getVersion() > topology.version()) {
+            topology = (MetadataFile.isLeap(topology.version(), delta.getVersion()) ? Topology.EMPTY : topology)
+                    .with(delta);
+            loop.execute(() -> listeners.forEach(listener -> listener.accept(delta)));
+        }
+        return topology;
+    }
+
+    /** Takes the answer to a question, unless this copy has been forgotten since it was asked. */
+    synchronized Topology adopt(Watch asked, Delta delta) {
+        return asked.getVersion() <= topology.version() ? adopt(delta) : topology;
+    }
+
+    /** Empties this copy, which is of a history that a recovery gave up. Completes once the disk has none either. */
+    public synchronized CompletableFuture<Void> forget() {
+        timesForgotten.incrementAndGet();
+        topology = Topology.EMPTY;
+        return flush();
+    }
+
+    /** Completes once the disk has this copy, which it otherwise gets within a second. */
+    public CompletableFuture<Void> flush() {
+        return Futures.discard(save());
+    }
+
+    /** The servers that may hold the metadata: its members or, for a server that has yet to hear of them, its seeds. */
+    List<String> hints() {
+        List<String> members = topology.membersOf(Topology.METADATA_GROUP);
+        return members.isEmpty() ? new ArrayList<>(rpc.addresses().keySet()) : members;
+    }
+
+    private static Delta changesSince(StateMachine machine, ByteString watch) {
+        return ((MetadataMachine) machine)
+                .topology()
+                .since(Futures.parse(Watch.parser(), watch).getVersion());
+    }
+
+    private synchronized CompletableFuture<Topology> save() {
+        lastSave = lastSave.handle((_, _) -> topology)
+                .thenComposeAsync(due -> file.save(due).thenApply(_ -> due), host.background());
+        return lastSave;
+    }
+
+    private void saveSoon() {
+        if (saving) {
+            return;
+        }
+        saving = true;
+        Futures.after(loop, SAVE_DELAY_NANOS)
+                .thenCompose(_ -> save())
+                .whenCompleteAsync(
+                        (saved, failure) -> {
+                            saving = false;
+                            if (failure != null) {
+                                LOG.warn(
+                                        "Cannot save the map: {}",
+                                        Futures.cause(failure).toString());
+                            } else if (saved.version() < topology.version()) {
+                                saveSoon();
+                            }
+                        },
+                        loop);
+    }
+}

@@ -1,0 +1,58 @@
+package org.harbinger.index.metadata;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.runtime.Host;
+
+/**
+ * Whether this server is cut off from most of the others. Hearing from the metadata leader settles that at no cost.
+ * Otherwise it asks the servers themselves, so a group that is stuck, even the metadata's, makes no server count as cut off.
+ */
+public final class Reachability {
+    private static final long PERIOD_NANOS = 1_000_000_000;
+    private static final int MOST_ASKED = 15;
+
+    private final MetadataCache metadata;
+    private final MetadataWatch watch;
+    private final RandomGenerator random;
+    private volatile boolean cutOff;
+
+    public Reachability(Host host, MetadataCache metadata, MetadataWatch watch) {
+        this.metadata = metadata;
+        this.watch = watch;
+        this.random = host.newRandom();
+    }
+
+    public void start() {
+        metadata.loop().schedule(PERIOD_NANOS, this::check);
+    }
+
+    /** A server that its metadata does not have, as after its removal, is cut off too. Any thread may ask. */
+    public boolean isCutOff() {
+        return (cutOff && !watch.hearsLeader())
+                || metadata.topology().server(watch.self().name()) == null;
+    }
+
+    private void check() {
+        List<String> asked = watch.hearsLeader() ? List.of() : sample();
+        Futures.each(asked, server -> watch.consult(server).handle((_, failure) -> failure == null))
+                .thenAcceptAsync(
+                        answered -> {
+                            cutOff = !asked.isEmpty() && 2 * Collections.frequency(answered, true) <= asked.size();
+                            start();
+                        },
+                        metadata.loop());
+    }
+
+    private List<String> sample() {
+        List<String> servers = new ArrayList<>(metadata.topology().servers().stream()
+                .filter(server -> !server.down())
+                .map(Server::name)
+                .toList());
+        Collections.shuffle(servers, random);
+        return servers.subList(0, Math.min(MOST_ASKED, servers.size()));
+    }
+}

@@ -1,0 +1,148 @@
+package org.harbinger.index.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.Forced;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.metadata.wire.Outset;
+import org.harbinger.index.metadata.wire.Recovery;
+import org.harbinger.index.metadata.wire.Repairs;
+
+/** How a forced recovery begins in the metadata, and how far it makes each kind of number leap. */
+public final class Recoveries {
+    /** Sequence numbers must stay exact in JSON. */
+    public static final long MAX_SEQ = 1L << 52;
+
+    /** More readings than a sensor's budget allows in 60 years. */
+    private static final long SEQ_LEAP = 1L << 24;
+
+    /** An epoch is at least a second, in which no sensor or shard has this many changes. */
+    private static final long VERSIONS_AN_EPOCH = 1L << 20;
+
+    private static final long GROUPS_AN_EPOCH = 1_000;
+
+    /** A clock that says more is wrong, and would make versions inexact in JSON. */
+    private static final long MAX_WALL_SECONDS = 1L << 32;
+
+    private Recoveries() {}
+
+    /** The versions of sensors, and a forced shard's change numbers, are above this from {@code epoch} on. */
+    public static long versionFloor(long epoch) {
+        return epoch * VERSIONS_AN_EPOCH;
+    }
+
+    /** The epoch in which a sensor got {@code version}. */
+    public static long epochOf(long version) {
+        return version / VERSIONS_AN_EPOCH;
+    }
+
+    /** The first id of the groups that are added in {@code epoch}. */
+    public static long groupFloor(long epoch) {
+        return epoch * GROUPS_AN_EPOCH;
+    }
+
+    /**
+     * Whether a replica may be deleted: the metadata has given its group up, or has forgotten it. A recovery may yet find that
+     * it holds a range, so none is while one runs.
+     */
+    public static boolean isAbandoned(long group, Topology topology) {
+        return topology.group(group) == null
+                && !topology.isRecovering()
+                && (topology.hasKnownGroup(group) || group < groupFloor(topology.epoch()));
+    }
+
+    /** Whether the last recovery has forced a group, or put it in the place of one. */
+    public static boolean isForced(long group, Topology topology) {
+        Recovery recovery = topology.cluster().getRepairs().getRecovery();
+        return group >= groupFloor(recovery.getEpoch())
+                || recovery.getGroupsList().stream().anyMatch(forced -> forced.getGroup() == group);
+    }
+
+    /**
+     * A floor above any number that can have followed {@code highestSeq}. The wall clock is in it for a history that this
+     * metadata knows nothing of: that began earlier, and microseconds pass faster than readings are taken.
+     */
+    public static long seqFloorAbove(long highestSeq, long wallMillis) {
+        return Math.max(highestSeq + SEQ_LEAP, Math.min(MAX_SEQ, wallMillis * 1_000));
+    }
+
+    /** A cluster without an id is from 0.1.0, whose directory and shards may disagree until its first recovery. */
+    public static boolean mayDisagreeAnywhere(ClusterEntry cluster) {
+        return cluster.getId() == 0 && cluster.getEpoch() == 0;
+    }
+
+    /** No earlier than the start of the recovery of {@code epoch}, which is at least the second in which that began. */
+    public static long startMillis(long epoch) {
+        return 1_000 * (epoch + 1);
+    }
+
+    /** The entries that begin a run in a new epoch, and close the {@code stuck} groups. It takes over from any run that is unfinished. */
+    public static List<Entry> outset(Topology seen, Outset outset, List<GroupEntry> stuck) {
+        ClusterEntry.Builder cluster = cluster(seen, outset);
+        new ClosedParts(seen).widen(cluster, stuck);
+        return entries(seen, outset, cluster);
+    }
+
+    /** As {@link #outset}, for the entry that revives the metadata itself. Logs hold its input, so it must never change. */
+    static List<Entry> outsetOfMetadata(Topology seen, Outset outset) {
+        ClusterEntry.Builder cluster = cluster(seen, outset);
+        cluster.getRepairsBuilder().getRecoveryBuilder().clearScope();
+        cluster.setSeqFloor(seqFloorAbove(cluster.getSeqFloor(), outset.getWallMs()));
+        note(
+                cluster,
+                Forced.newBuilder()
+                        .setGroup(Topology.METADATA_GROUP)
+                        .setHolds("map")
+                        .build());
+        if (outset.getReplacesToken()) {
+            cluster.getRepairsBuilder().getRecoveryBuilder().setTokenDue(true);
+        }
+        return entries(seen, outset, cluster);
+    }
+
+    /** Enters a group as forced, or adds to what is known of it. */
+    public static void note(ClusterEntry.Builder cluster, Forced news) {
+        Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
+        recovery.getGroupsBuilderList().stream()
+                .filter(known -> known.getGroup() == news.getGroup())
+                .findFirst()
+                .orElseGet(recovery::addGroupsBuilder)
+                .mergeFrom(news);
+    }
+
+    /** The cluster's entry, to be changed by the run of {@code epoch}, unless another run has taken over. */
+    public static ClusterEntry.Builder heldBy(long epoch, Topology seen) {
+        if (seen.epoch() != epoch) {
+            throw overtaken();
+        }
+        return seen.cluster().toBuilder();
+    }
+
+    public static Refusal overtaken() {
+        return new Refusal(Refusal.Code.CONFLICT, "a later run of the recovery has taken over; see status");
+    }
+
+    private static ClusterEntry.Builder cluster(Topology seen, Outset outset) {
+        long epoch = Math.max(seen.epoch() + 1, Math.min(outset.getWallMs() / 1_000, MAX_WALL_SECONDS));
+        ClusterEntry.Builder cluster =
+                seen.cluster().toBuilder().setEpoch(epoch).setRecovering(true);
+        outset.getLostServersList().forEach(name -> cluster.putWrittenOff(name, epoch));
+        if (!seen.isRecovering()) {
+            Repairs.Builder repairs = cluster.getRepairsBuilder();
+            repairs.setEarlier(repairs.getRecovery())
+                    .setRecovery(Recovery.newBuilder().setEpoch(epoch));
+        }
+        return cluster;
+    }
+
+    private static List<Entry> entries(Topology seen, Outset outset, ClusterEntry.Builder cluster) {
+        List<Entry> entries = new ArrayList<>(List.of(Entries.of(cluster)));
+        seen.servers().stream()
+                .filter(server -> outset.getLostServersList().contains(server.name()))
+                .forEach(server -> entries.add(Entries.of(server.withDown(true))));
+        return entries;
+    }
+}

@@ -1,0 +1,76 @@
+package org.harbinger.index.search;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.runtime.Clock;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets callers with the same key share one piece of work for a short while after it starts. Thread-safe.
+ *
+ * <p>Work is renewed before its life is over, and at once if it has failed. Until the new result is ready callers get the old one, so steady callers
+ * never wait for the work, unless it takes longer than the time between renewal and the end of life.
+ */
+final class SingleFlightCache<K, V> {
+    private record Work<V>(long startedNanos, long startedMillis, CompletableFuture<V> result) {
+        /** Only the wall clock counts a suspend, and it may have been set back. */
+        long nanosBefore(Work<V> later) {
+            return Math.max(
+                    later.startedNanos - startedNanos, Math.abs(later.startedMillis - startedMillis) * 1_000_000);
+        }
+    }
+
+    private record Entry<V>(Work<V> newest, @Nullable Work<V> before) {}
+
+    private final Clock clock;
+    private final long renewalNanos;
+    private final long lifeNanos;
+    private final int mostKeys;
+    private final Map<K, Entry<V>> recent = new ConcurrentHashMap<>();
+
+    /** Both times count from the start of a piece of work. No caller gets work that was older than its life. */
+    SingleFlightCache(Clock clock, long renewalNanos, long lifeNanos, int mostKeys) {
+        this.clock = clock;
+        this.renewalNanos = renewalNanos;
+        this.lifeNanos = lifeNanos;
+        this.mostKeys = mostKeys;
+    }
+
+    /** Completes on {@code loop}, which may be before the work that this call started has ended. */
+    CompletableFuture<V> get(K key, Loop loop, Supplier<CompletableFuture<V>> start) {
+        if (recent.size() >= mostKeys) {
+            recent.clear();
+        }
+        Work<V> fresh = new Work<>(clock.monotonicNanos(), clock.wallMillis(), new CompletableFuture<>());
+        Entry<V> entry = recent.merge(
+                key,
+                new Entry<>(fresh, null),
+                (old, _) ->
+                        old.newest.nanosBefore(fresh) < renewalNanos && !old.newest.result.isCompletedExceptionally()
+                                ? old
+                                : new Entry<>(fresh, old.newest));
+        if (entry.newest.equals(fresh)) {
+            var _ = Futures.attempt(start).whenComplete((value, failure) -> {
+                if (failure == null) {
+                    fresh.result.complete(value);
+                } else {
+                    fresh.result.completeExceptionally(failure);
+                }
+            });
+        }
+        return soonest(entry, fresh).result.whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    private Work<V> soonest(Entry<V> entry, Work<V> fresh) {
+        Work<V> before = entry.before;
+        if (before == null || entry.newest.result.isDone() || before.nanosBefore(fresh) >= lifeNanos) {
+            return entry.newest;
+        }
+        return before.result.state() == Future.State.SUCCESS ? before : entry.newest;
+    }
+}

@@ -1,0 +1,120 @@
+package org.harbinger.index.shard;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds a replica's state once many sensors have come, or many departure records have expired. Slots in cell order make
+ * a search read memory in order, and a new table has no room to spare. Nothing else frees the slot that a move, a change
+ * of attributes or a removal leaves, so for those it does not wait for the writes to pause. For the group's loop.
+ */
+final class TableCompaction {
+    /** A departure record, and so a cursor, lasts this long. */
+    private static final long DEPARTURE_LIFE_NANOS = 300_000_000_000L;
+
+    /** On a server that is short of heap, records outlast a query and no more: an old listing gives way to writes. */
+    private static final long SHORT_DEPARTURE_LIFE_NANOS = Movers.LIFE_NANOS;
+
+    private static final long MARK_GAP_NANOS = 2_000_000_000L;
+    private static final long QUIET_NANOS = 3_000_000_000L;
+    private static final int LEAST_NEW_SLOTS = 500;
+    private static final int LEAST_EXPIRED_SLOTS = 64;
+
+    /** The shard had reached this change by this time. */
+    private record Mark(long atNanos, long change) {}
+
+    private final Shards shards;
+    private final Loop loop;
+    private final Consumer<ShardState> takeOver;
+    /** Oldest first. */
+    private final Deque<Mark> marks = new ArrayDeque<>();
+
+    private @Nullable Rebuild rebuild;
+    private long rebuildWritableToCell;
+    private int slotsWhenBuilt;
+    private long changedNanos;
+
+    /** Departure records up to this change may go, and the table has this many. */
+    private long expiredChange;
+
+    private int expiredSlots;
+
+    TableCompaction(Shards shards, Loop loop, Consumer<ShardState> takeOver) {
+        this.shards = shards;
+        this.loop = loop;
+        this.takeOver = takeOver;
+        this.changedNanos = shards.clock().monotonicNanos();
+    }
+
+    void applied(Command command, @Nullable ShardState state) {
+        if (!command.hasContacts() && !command.hasObserve()) {
+            changedNanos = shards.clock().monotonicNanos();
+        }
+        if (rebuild == null || state == null) {
+            return;
+        }
+        if (Rebuild.canFollow(command)) {
+            rebuild.follow(command);
+        } else if (!command.hasSeal() || state.writableToCell != rebuildWritableToCell) {
+            abandon();
+        }
+    }
+
+    void builtFrom(ShardState state) {
+        slotsWhenBuilt = state.table.slots();
+        expiredSlots = state.table.removedBy(expiredChange);
+        abandon();
+    }
+
+    void abandon() {
+        rebuild = null;
+    }
+
+    void tend(ShardState state) {
+        SensorTable table = state.table;
+        long nowNanos = shards.clock().monotonicNanos();
+        Mark last = marks.peekLast();
+        if (last == null || (last.change != table.change() && nowNanos - last.atNanos >= MARK_GAP_NANOS)) {
+            marks.add(new Mark(nowNanos, table.change()));
+        }
+        int worthFreeing = Math.max(LEAST_EXPIRED_SLOTS, table.slots() / 8);
+        boolean cramped = table.slots() - table.size() >= worthFreeing && shards.isShortOfHeap();
+        expire(table, nowNanos - (cramped ? SHORT_DEPARTURE_LIFE_NANOS : DEPARTURE_LIFE_NANOS));
+
+        boolean quiet = nowNanos - changedNanos >= QUIET_NANOS;
+        if (quiet) {
+            table.indexAll();
+        }
+        boolean grown = table.slots() - slotsWhenBuilt > Math.max(LEAST_NEW_SLOTS, slotsWhenBuilt / 8);
+        if ((expiredSlots >= worthFreeing || (quiet && grown)) && rebuild == null && shards.beginCompaction()) {
+            start(state);
+        }
+    }
+
+    private void expire(SensorTable table, long beforeNanos) {
+        long before = expiredChange;
+        while (!marks.isEmpty() && marks.getFirst().atNanos - beforeNanos < 0) {
+            expiredChange = marks.removeFirst().change;
+        }
+        if (expiredChange != before) {
+            expiredSlots = table.removedBy(expiredChange);
+        }
+    }
+
+    private void start(ShardState state) {
+        long oldestChange = Math.max(expiredSlots == 0 ? 0 : expiredChange, state.contents.oldestChange());
+        rebuildWritableToCell = state.writableToCell;
+        rebuild = new Rebuild(shards, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
+            shards.endCompaction();
+            ShardState tidy = done.built();
+            if (done.equals(rebuild) && tidy != null) {
+                takeOver.accept(tidy);
+            }
+        });
+    }
+}

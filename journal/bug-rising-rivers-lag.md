@@ -1,39 +1,0 @@
-# While rivers rise, unsure chances are too low
-
-**How it showed.** After [the storm budget](storm-budget.md), rivers failed `calibration` in `storm-fifth`, at 0.049 where 0.03 is allowed. The error is now about half of that on the seeds below, but the bug is **open**.
-
-**How we looked.** We ran that storm's 20,000 gauges in [the rig](other-cities.md#how-we-measured), with a quarter of the clients scored, and printed each unsure forecast beside the truth. Any change of the code moves one run by about 0.015.
-
-**Causes.**
-
-- The readings that test forecasts were calibrated to about 0.03 while the answers were 0.05 to 0.09 off. So the calibrator learnt from an unfair sample. Reads crowd into busy districts, whose pace is well known, and onto gauges that were read a minute ago.
-- A forecast from before the move guesses the gauge's gain, and was too sure that it had not yet reached an edge. One from within the move was up to four times too wide. The calibrator told them apart only by age, so their errors cancelled.
-- On one seed every district had the pace about 15% too low for a minute. We take that for the first district's early estimate, passed on with a doubt of only 15%.
-
-Our earlier guess, that a gauge read just before its rise is taken for a bystander, explains few cases: most of the biased forecasts rest on readings from well before the storm.
-
-| Calibration over the run | Seed 31 | Seed 21 |
-|---|--:|--:|
-| The old cache, which held a changing forecast flat for 4 s | 0.083 | 0.040 |
-| The new cache. Each row up to the first "With" adds one change to this. | 0.052 | 0.059 |
-| A told slope is doubted by 40% | 0.044 | 0.047 |
-| A new move starts with 92% followers, not 75% | 0.077 | 0.068 |
-| The quick filter fades in 90 s | 0.089 | 0.042 |
-| Sentinels get the storm's boost | 0.077 | 0.045 |
-| With the doubted slope, a prior for too wide or narrow a spread, and young forecasts corrected in full | 0.049 | 0.052 |
-| With those, twice the deviations after a move | 0.034 | 0.044 |
-| With those, tests weighed by their district's unread time | 0.031 | 0.048 |
-| In place of the weights, a line for readings from before the move | 0.045 | 0.031 |
-| Both, and a bell with the normal distribution's slope in place of its variance | 0.024 | 0.022 |
-| All but the doubted slope | 0.031 | 0.038 |
-| All but the prior for spread and the young forecasts | 0.028 | 0.040 |
-| Only the bell and the doubted slope | 0.068 | 0.053 |
-| **Kept:** all, but the old deviations, the prior in the quick filter only, and weights only in disturbed districts | 0.032 | 0.018 |
-
-Seed 23 went from 0.053 to 0.024. Contacts moved by 2% at most. The last row's limits came from two tests: the wider deviations were too noisy, and the weights and the prior made the risk of lone spikes too low.
-With the row "Both", air in a storm went from 0.017 to 0.010, and docks from 0.021 to 0.035. So the calibrator's changes are for continuous kinds only.
-
-**What is left.** A replay of the whole product on an unseen seed, 4101, gave 0.040, and 0.049 with the row "Both". We did not run the old code on that seed.
-As the storm leaves, the rig gives 0.029 to 0.040. The lab's gauges fall exactly as they rose, and the model keeps a doubt of 4% about that. We did not remove it, since a real river would not.
-
-**Test.** `CalibratorTest` covers the two lines. `RisingRiversTest` is the expected failure.

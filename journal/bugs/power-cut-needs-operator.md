@@ -1,0 +1,15 @@
+# A power cut beside a dead or wiped server needs the operator (open on three servers)
+
+**How it showed.** It is the price of fixing [lost-server-returns](lost-server-returns.md) and [wiped-survivor](wiped-survivor.md). An independent check pointed out that it breaks a promise:
+the loss of a minority, with restarts of the others, once needed no operator. After a power cut, no group has a leader while a server that has held the map is on an empty disk, or dead and not removed.
+`harbinger servers recover` ends that. Nothing is lost.
+
+A wiped server whose seeds are all gone needs the operator too, for [another reason](wiped-joins-earlier-cluster.md).
+
+**Why it is open.** The same disks and messages follow a forced recovery from that server, and going on then loses acknowledged writes. [The options](../waiting-after-a-power-cut.md) only narrow the wait.
+
+**Test.** `PowerCutTest.shouldGoOnByItselfAfterAPowerCutThatCostsOneDisk` is expected to fail.
+
+**To avoid it,** remove dead servers.
+
+**Outcome.** [Control seats](../control-seats.md) closed it from four servers on, which `ControlSeatsTest` checks. It stays open on three servers.
