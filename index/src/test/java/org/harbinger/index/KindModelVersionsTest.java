@@ -73,6 +73,6 @@ class KindModelVersionsTest {
                 .filter(group -> group.isLeading()
                         && cluster.node().topology().shardsOf(TestCluster.KIND).stream()
                                 .anyMatch(shard -> shard.group() == group.id()))
-                .map(group -> ((ShardMachine) group.machine()).kindModel());
+                .map(group -> ((ShardMachine) group.machine()).view().kindModel());
     }
 }

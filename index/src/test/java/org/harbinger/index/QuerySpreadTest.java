@@ -42,7 +42,7 @@ class QuerySpreadTest {
         assertThat(holders)
                 .hasSize(5)
                 .allSatisfy(holder -> assertThat(shardsOn(holder)
-                                .mapToLong(ShardMachine::queriesServed)
+                                .mapToLong(shard -> shard.load().queriesServed())
                                 .sum())
                         .isBetween(70L, 130L));
     }
@@ -72,7 +72,9 @@ class QuerySpreadTest {
             cluster.runSeconds(1);
         }
 
-        assertThat(cluster.running().stream().flatMap(this::shardsOn).filter(shard -> shard.queriesServed() > 0))
+        assertThat(cluster.running().stream()
+                        .flatMap(this::shardsOn)
+                        .filter(shard -> shard.load().queriesServed() > 0))
                 .hasSameSizeAs(cluster.node().topology().shardsOf(TestCluster.KIND));
     }
 

@@ -21,6 +21,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.ShardContext;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The record of the charges that replicas have seen closed in the past hour. It explains budgets and does not keep
  * them. Each server writes down what its own replicas see, and a look-up merges every server's. Thread-safe.
  */
-public final class ContactAudit {
+public final class ContactAudit implements ShardContext.ContactLog {
     private static final int MOST_LOOKUPS = 4;
     private static final long FLUSH_NANOS = 5_000_000_000L;
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(5);
@@ -70,7 +71,7 @@ public final class ContactAudit {
                         }));
     }
 
-    /** {@code led} if this server's replica leads, so that each contact is counted once in the cluster. */
+    @Override
     public void record(Close close, OpenCharge charge, boolean led) {
         if (led && close.getEnding() != Ending.ENDING_NOT_SENT) {
             count(close, charge);
@@ -94,7 +95,7 @@ public final class ContactAudit {
         return recent;
     }
 
-    /** A replica here has taken a snapshot in the place of entries, so it has not seen their charges close. */
+    @Override
     public void skippedEntries() {
         files.noteLoss();
     }

@@ -38,6 +38,9 @@ import org.harbinger.index.shard.wire.ShardInfo;
  * metadata or a split costs only a repeat. Thread-safe; results arrive in the background.
  */
 public final class ShardCalls {
+    /** Writes to the part that is split off wait while it travels, so it is kept to about this many sensors. */
+    public static final int MOST_SPLIT_OFF = 30_000;
+
     private static final int BATCH_ROWS = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final long NO_GROUP = 0;

@@ -8,7 +8,6 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.wire.ShardRead;
 import org.harbinger.index.directory.wire.ShardReply;
-import org.harbinger.index.placement.Split;
 import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.AskTraces;
@@ -26,9 +25,9 @@ final class ShardInspector {
         }
         ShardReply.Builder reply = ShardReply.newBuilder().setInfo(shard.info());
         String gateway = read.getGateway();
-        List<String> ids = gateway.isEmpty() ? read.getIdsList() : shard.ids();
+        List<String> ids = gateway.isEmpty() ? read.getIdsList() : shard.view().ids();
         for (String id : ids) {
-            SensorDetail sensor = shard.detail(id, read.getWithModels());
+            SensorDetail sensor = shard.view().detail(id, read.getWithModels());
             if (sensor != null && gateway.isEmpty()) {
                 reply.addSensors(sensor);
             } else if (sensor != null && gateway.equals(sensor.getRegistration().getGateway())) {
@@ -36,7 +35,7 @@ final class ShardInspector {
             }
         }
         if (read.getKindModel()) {
-            reply.setKindModel(shard.kindModelOrLearnt());
+            reply.setKindModel(shard.view().kindModelOrLearnt());
         }
         Contents contents = shard.contents();
         if (read.hasEstimate() && contents != null) {
@@ -47,11 +46,11 @@ final class ShardInspector {
         }
         if (read.hasTraces()) {
             AskTraces ask = read.getTraces();
-            reply.setTraces(
-                    shard.traces(ask, id -> DirectoryCalls.partitionOf(id, ask.getBuckets()) == ask.getBucket()));
+            reply.setTraces(shard.view()
+                    .traces(ask, id -> DirectoryCalls.partitionOf(id, ask.getBuckets()) == ask.getBucket()));
         }
         if (read.getCut()) {
-            reply.setCut(cut(shard.cells()));
+            reply.setCut(cut(shard.view().cells()));
         }
         return reply.build();
     }
@@ -66,9 +65,9 @@ final class ShardInspector {
         if (count == 0) {
             return 0;
         }
-        long middle = cells[Math.max(count / 2, count - Split.MOST_SPLIT_OFF)];
+        long middle = cells[Math.max(count / 2, count - ShardCalls.MOST_SPLIT_OFF)];
         long below = Arrays.stream(cells).filter(cell -> cell < middle).count();
-        if (below > 0 && count - below <= Split.MOST_SPLIT_OFF) {
+        if (below > 0 && count - below <= ShardCalls.MOST_SPLIT_OFF) {
             return middle;
         }
         if (cells[count - 1] > middle) {

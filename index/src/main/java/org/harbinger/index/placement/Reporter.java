@@ -74,18 +74,18 @@ public final class Reporter {
     private record Rates(Rate recentQueries, Rate queries, Rate cpuNanos, Rate bytes) {
         static Rates from(ShardMachine shard, long nowNanos) {
             return new Rates(
-                    new Rate(RECENT_SECONDS, shard.queriesServed(), nowNanos, 0, 0),
-                    new Rate(LOAD_MEMORY_SECONDS, shard.queriesServed(), nowNanos, 0, 0),
-                    new Rate(LOAD_MEMORY_SECONDS, shard.cpuNanosServed(), nowNanos, 0, 0),
-                    new Rate(LOAD_MEMORY_SECONDS, shard.bytesServed(), nowNanos, 0, 0));
+                    new Rate(RECENT_SECONDS, shard.load().queriesServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.load().queriesServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.load().cpuNanosServed(), nowNanos, 0, 0),
+                    new Rate(LOAD_MEMORY_SECONDS, shard.load().bytesServed(), nowNanos, 0, 0));
         }
 
         Rates at(ShardMachine shard, long nowNanos) {
             return new Rates(
-                    recentQueries.at(shard.queriesServed(), nowNanos),
-                    queries.at(shard.queriesServed(), nowNanos),
-                    cpuNanos.at(shard.cpuNanosServed(), nowNanos),
-                    bytes.at(shard.bytesServed(), nowNanos));
+                    recentQueries.at(shard.load().queriesServed(), nowNanos),
+                    queries.at(shard.load().queriesServed(), nowNanos),
+                    cpuNanos.at(shard.load().cpuNanosServed(), nowNanos),
+                    bytes.at(shard.load().bytesServed(), nowNanos));
         }
     }
 

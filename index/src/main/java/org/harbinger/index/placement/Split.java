@@ -45,8 +45,6 @@ import org.slf4j.LoggerFactory;
  * Every step is safe to repeat, so an interrupted split is simply run again.
  */
 public final class Split {
-    /** Writes to the part that is split off wait while it travels, so it is kept to about this many sensors. */
-    public static final int MOST_SPLIT_OFF = 30_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Split.class);
 
@@ -239,7 +237,7 @@ public final class Split {
         if (info.getWritableToCell() < toCell) {
             return info.getWritableToCell();
         }
-        boolean fits = info.getFromCell() < asked && asked < toCell && info.getSensors() <= MOST_SPLIT_OFF;
+        boolean fits = info.getFromCell() < asked && asked < toCell && info.getSensors() <= ShardCalls.MOST_SPLIT_OFF;
         return fits ? asked : parent.getCut();
     }
 

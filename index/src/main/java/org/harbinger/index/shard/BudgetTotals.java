@@ -8,7 +8,6 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.audit.wire.UsageCount;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.index.probe.Prober;
 
 /** Adds up the budgets of a server's sensors, and counts those that are spent or silent. */
 public final class BudgetTotals {
@@ -30,8 +29,8 @@ public final class BudgetTotals {
             return List.of();
         }
         Contents contents = shard.contents();
-        Prober prober = shard.prober();
-        return contents == null || prober == null ? List.of() : of(contents, prober.tickMillis());
+        ShardLeader leader = shard.leader();
+        return contents == null || leader == null ? List.of() : of(contents, leader.tickMillis());
     }
 
     private static List<UsageCount> of(Contents contents, long tickMillis) {

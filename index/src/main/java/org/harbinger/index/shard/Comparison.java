@@ -32,14 +32,14 @@ final class Comparison {
         LISTED
     }
 
-    private final Shards shards;
+    private final ShardContext context;
     private final Group group;
     private final Set<String> unlogged = new LinkedHashSet<>();
     private Stage stage = Stage.CATCHING_UP;
     private boolean busy;
 
-    Comparison(Shards shards, Group group) {
-        this.shards = shards;
+    Comparison(ShardContext context, Group group) {
+        this.context = context;
         this.group = group;
     }
 
@@ -125,7 +125,7 @@ final class Comparison {
             unlogged.remove(id);
         }
         busy = true;
-        var _ = shards.submit(group, Command.newBuilder().setCompare(compare).build())
+        var _ = context.submit(group, Command.newBuilder().setCompare(compare).build())
                 .whenCompleteAsync(
                         (_, failure) -> {
                             busy = false;

@@ -26,10 +26,10 @@ final class OutgoingImage {
     private int pieceBytes = LEAST_PIECE_BYTES;
     private long askedNanos;
 
-    OutgoingImage(Shards shards, Supplier<ShardImage> image) {
-        id = shards.host().newRandom().nextLong() | 1;
-        askedNanos = shards.clock().monotonicNanos();
-        shards.host().background().execute(() -> bytes.complete(image.get().toBytes()));
+    OutgoingImage(ShardContext context, Supplier<ShardImage> image) {
+        id = context.host().newRandom().nextLong() | 1;
+        askedNanos = context.clock().monotonicNanos();
+        context.host().background().execute(() -> bytes.complete(image.get().toBytes()));
     }
 
     /** The piece that is wanted, or the first if that is of another image. Null while the image is being made. */

@@ -20,11 +20,11 @@ final class Rebuild {
     private @Nullable ShardState built;
 
     /** Starts the work. {@code onBuilt} runs on the loop, even if this has been dropped. */
-    Rebuild(Shards shards, Loop loop, Supplier<ShardImage> image, Consumer<Rebuild> onBuilt) {
-        clock = shards.clock();
-        RandomGenerator random = shards.host().newRandom();
+    Rebuild(ShardContext context, Loop loop, Supplier<ShardImage> image, Consumer<Rebuild> onBuilt) {
+        clock = context.clock();
+        RandomGenerator random = context.host().newRandom();
         long nowNanos = clock.monotonicNanos();
-        shards.host().background().execute(() -> {
+        context.host().background().execute(() -> {
             ShardState state = image.get().toState(random, nowNanos);
             loop.execute(() -> {
                 built = state;

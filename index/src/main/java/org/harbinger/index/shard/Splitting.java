@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Either way the state is the same. For the group's loop.
  */
 final class Splitting {
-    private final Shards shards;
+    private final ShardContext context;
     private final Loop loop;
     private final Consumer<ShardState> takeOver;
 
@@ -36,8 +36,8 @@ final class Splitting {
     /** On the child: an image that the log has given it, and that is still being built. */
     private @Nullable ByteString adopted;
 
-    Splitting(Shards shards, Loop loop, Consumer<ShardState> takeOver) {
-        this.shards = shards;
+    Splitting(ShardContext context, Loop loop, Consumer<ShardState> takeOver) {
+        this.context = context;
         this.loop = loop;
         this.takeOver = takeOver;
     }
@@ -63,15 +63,15 @@ final class Splitting {
         long toCell = parent.contents.toCell();
         if (parent.writableToCell == toCell && parent.contents.fromCell() < atCell && atCell < toCell) {
             parent.writableToCell = atCell;
-            remainder = new Rebuild(shards, loop, captureBelow(parent, atCell), _ -> {});
+            remainder = new Rebuild(context, loop, captureBelow(parent, atCell), _ -> {});
         }
         if (!leading || !isSealedAt(parent, atCell)) {
             return;
         }
         if (handover == null) {
-            handover = new OutgoingImage(shards, ShardImage.childOf(parent, atCell));
+            handover = new OutgoingImage(context, ShardImage.childOf(parent, atCell));
         }
-        Piece piece = handover.piece(seal.getWanted(), shards.clock().monotonicNanos());
+        Piece piece = handover.piece(seal.getWanted(), context.clock().monotonicNanos());
         if (piece != null) {
             result.setPiece(piece);
         }
@@ -79,7 +79,7 @@ final class Splitting {
 
     /** Housekeeping. */
     void tend() {
-        if (handover != null && handover.isIdle(shards.clock().monotonicNanos())) {
+        if (handover != null && handover.isIdle(context.clock().monotonicNanos())) {
             handover = null;
         }
     }
@@ -145,7 +145,7 @@ final class Splitting {
     private void build(ByteString image) {
         arriving = Piece.getDefaultInstance();
         adopted = image;
-        new Rebuild(shards, loop, () -> ShardImage.of(image), done -> {
+        new Rebuild(context, loop, () -> ShardImage.of(image), done -> {
             ShardState built = done.built();
             if (adopted != null && built != null) {
                 takeOver.accept(built);
@@ -177,6 +177,6 @@ final class Splitting {
     }
 
     private ShardState buildNow(ShardImage image) {
-        return image.toState(shards.host().newRandom(), shards.clock().monotonicNanos());
+        return image.toState(context.host().newRandom(), context.clock().monotonicNanos());
     }
 }

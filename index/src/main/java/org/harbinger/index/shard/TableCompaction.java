@@ -28,7 +28,7 @@ final class TableCompaction {
     /** The shard had reached this change by this time. */
     private record Mark(long atNanos, long change) {}
 
-    private final Shards shards;
+    private final ShardContext context;
     private final Loop loop;
     private final Consumer<ShardState> takeOver;
     /** Oldest first. */
@@ -44,16 +44,16 @@ final class TableCompaction {
 
     private int expiredSlots;
 
-    TableCompaction(Shards shards, Loop loop, Consumer<ShardState> takeOver) {
-        this.shards = shards;
+    TableCompaction(ShardContext context, Loop loop, Consumer<ShardState> takeOver) {
+        this.context = context;
         this.loop = loop;
         this.takeOver = takeOver;
-        this.changedNanos = shards.clock().monotonicNanos();
+        this.changedNanos = context.clock().monotonicNanos();
     }
 
     void applied(Command command, @Nullable ShardState state) {
         if (!command.hasContacts() && !command.hasObserve()) {
-            changedNanos = shards.clock().monotonicNanos();
+            changedNanos = context.clock().monotonicNanos();
         }
         if (rebuild == null || state == null) {
             return;
@@ -77,13 +77,13 @@ final class TableCompaction {
 
     void tend(ShardState state) {
         SensorTable table = state.table;
-        long nowNanos = shards.clock().monotonicNanos();
+        long nowNanos = context.clock().monotonicNanos();
         Mark last = marks.peekLast();
         if (last == null || (last.change != table.change() && nowNanos - last.atNanos >= MARK_GAP_NANOS)) {
             marks.add(new Mark(nowNanos, table.change()));
         }
         int worthFreeing = Math.max(LEAST_EXPIRED_SLOTS, table.slots() / 8);
-        boolean cramped = table.slots() - table.size() >= worthFreeing && shards.isShortOfHeap();
+        boolean cramped = table.slots() - table.size() >= worthFreeing && context.isShortOfHeap();
         expire(table, nowNanos - (cramped ? SHORT_DEPARTURE_LIFE_NANOS : DEPARTURE_LIFE_NANOS));
 
         boolean quiet = nowNanos - changedNanos >= QUIET_NANOS;
@@ -91,7 +91,7 @@ final class TableCompaction {
             table.indexAll();
         }
         boolean grown = table.slots() - slotsWhenBuilt > Math.max(LEAST_NEW_SLOTS, slotsWhenBuilt / 8);
-        if ((expiredSlots >= worthFreeing || (quiet && grown)) && rebuild == null && shards.beginCompaction()) {
+        if ((expiredSlots >= worthFreeing || (quiet && grown)) && rebuild == null && context.beginCompaction()) {
             start(state);
         }
     }
@@ -109,8 +109,8 @@ final class TableCompaction {
     private void start(ShardState state) {
         long oldestChange = Math.max(expiredSlots == 0 ? 0 : expiredChange, state.contents.oldestChange());
         rebuildWritableToCell = state.writableToCell;
-        rebuild = new Rebuild(shards, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
-            shards.endCompaction();
+        rebuild = new Rebuild(context, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
+            context.endCompaction();
             ShardState tidy = done.built();
             if (done.equals(rebuild) && tidy != null) {
                 takeOver.accept(tidy);

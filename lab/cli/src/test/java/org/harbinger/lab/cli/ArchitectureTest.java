@@ -70,6 +70,12 @@ class ArchitectureTest {
         slices().matching("org.harbinger.(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
+    /** Generated messages are left out, since they are plain data that any layer may pass on. */
+    @Test
+    void theIndexsPackagesFormNoCycle() {
+        slices().matching("org.harbinger.index.(*)").should().beFreeOfCycles().check(CLASSES);
+    }
+
     @Test
     void simulatedCodeReadsNoRealClockAndStartsNoThread() {
         noClasses()

@@ -1,0 +1,60 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.core.plan.Planner;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.Service;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.search.wire.DemandNews;
+
+/**
+ * Keeps the planners of a shard's replicas in step. Each follower tells the leader what it has been asked, and the leader
+ * sends its soft state back. Either message may be lost.
+ */
+final class DemandGossip {
+    private final Rpc rpc;
+    private final Supplier<Topology> topology;
+    private final Function<Group, Executor> writerOf;
+
+    DemandGossip(Rpc rpc, Replicas replicas, Supplier<Topology> topology, Function<Group, Executor> writerOf) {
+        this.rpc = rpc;
+        this.topology = topology;
+        this.writerOf = writerOf;
+        rpc.register(Service.DEMAND.number(), (_, message) -> {
+            DemandNews news = Futures.parse(DemandNews.parser(), message);
+            Group group = replicas.local(news.getGroup());
+            if (group != null && group.machine() instanceof ShardMachine machine) {
+                writerOf.apply(group).execute(() -> machine.hear(news));
+            }
+            return CompletableFuture.completedFuture(ByteString.EMPTY);
+        });
+    }
+
+    void share(Group group, boolean leading, Planner planner) {
+        byte[] body = leading ? planner.softState() : planner.drainDemand();
+        String leader = group.leader();
+        if (body.length == 0 || leader == null) {
+            return;
+        }
+        ByteString news = DemandNews.newBuilder()
+                .setGroup(group.id())
+                .setAdvice(leading)
+                .setBody(UnsafeByteOperations.unsafeWrap(body))
+                .build()
+                .toByteString();
+        for (String server : leading ? topology.get().membersOf(group.id()) : List.of(leader)) {
+            if (!server.equals(rpc.self())) {
+                writerOf.apply(group).execute(() -> rpc.send(server, Service.DEMAND.number(), news));
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Rpc;
+import org.harbinger.core.search.TileCache;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.wire.Close;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.time.ServerClock;
+import org.harbinger.runtime.Host;
+
+/** What the replicas of shards on one server share. */
+public final class ShardContext {
+    private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Takes each contact as a replica applies its outcome. */
+    public interface ContactLog {
+        /** {@code led} is true on the leader alone, so that a total can count each contact once. */
+        void record(Close close, OpenCharge charge, boolean led);
+
+        /** A replica has caught up by a snapshot, so it has missed the contacts before that. */
+        void skippedEntries();
+    }
+
+    private final Host host;
+    private final ServerClock clock;
+    private final Replicas replicas;
+    private final Supplier<Topology> topology;
+    private final ShardLeader.Factory leaders;
+    private final ContactLog contacts;
+    private final BooleanSupplier shortOfHeap;
+    private final ShiftAlerts alerts;
+    private final DemandGossip demand;
+    private final TileCache tiles;
+    private final AtomicBoolean compacting = new AtomicBoolean();
+
+    public ShardContext(
+            Host host,
+            ServerClock clock,
+            Rpc rpc,
+            Replicas replicas,
+            Supplier<Topology> topology,
+            ShardLeader.Factory leaders,
+            ContactLog contacts,
+            BooleanSupplier shortOfHeap) {
+        this.host = host;
+        this.clock = clock;
+        this.replicas = replicas;
+        this.topology = topology;
+        this.leaders = leaders;
+        this.contacts = contacts;
+        this.shortOfHeap = shortOfHeap;
+        this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
+        this.demand = new DemandGossip(rpc, replicas, topology, leaders::batched);
+        this.tiles = new TileCache(TileCache.limitBytesFor(host.heapBytes()));
+    }
+
+    Host host() {
+        return host;
+    }
+
+    ServerClock clock() {
+        return clock;
+    }
+
+    Topology topology() {
+        return topology.get();
+    }
+
+    ShardLeader.Factory leaders() {
+        return leaders;
+    }
+
+    ContactLog contacts() {
+        return contacts;
+    }
+
+    ShiftAlerts alerts() {
+        return alerts;
+    }
+
+    DemandGossip demand() {
+        return demand;
+    }
+
+    public TileCache tiles() {
+        return tiles;
+    }
+
+    boolean isShortOfHeap() {
+        return shortOfHeap.getAsBoolean();
+    }
+
+    /**
+     * A shard is in memory twice while it is compacted, so a server compacts one at a time. After true, call {@link
+     * #endCompaction}.
+     */
+    boolean beginCompaction() {
+        return compacting.compareAndSet(false, true);
+    }
+
+    void endCompaction() {
+        compacting.set(false);
+    }
+
+    /** Commits a command at a group's leader, wherever that is. */
+    CompletableFuture<ByteString> submit(Group group, Command command) {
+        return replicas.submit(group.id(), topology().membersOf(group.id()), command.toByteString(), SUBMIT_TIMEOUT);
+    }
+}
