@@ -11,12 +11,12 @@ import org.harbinger.protocol.wire.Arm;
 import org.harbinger.sim.Simulation;
 
 /** Docks that can be armed, on a radio that loses nothing. They outlast their gateway's restarts. */
-final class ArmedDocks implements Radio {
-    final class Dock {
-        final List<Long> contactMillis = new ArrayList<>();
-        int reads;
-        boolean ignoresItsGap;
-        Arm arm = Arm.getDefaultInstance();
+public final class ArmedDocks implements Radio {
+    public final class Dock {
+        public final List<Long> contactMillis = new ArrayList<>();
+        public int reads;
+        public boolean ignoresItsGap;
+        public Arm arm = Arm.getDefaultInstance();
 
         private final String id;
         private double value = 7;
@@ -26,17 +26,17 @@ final class ArmedDocks implements Radio {
         private double saved;
         private long savedAtMillis;
 
-        Dock(String id) {
+        public Dock(String id) {
             this.id = id;
         }
 
-        void set(double next) {
+        public void set(double next) {
             value = next;
             report();
         }
 
         /** It loses its arm, and tells no one. */
-        void restart() {
+        public void restart() {
             arm = Arm.getDefaultInstance();
         }
 
@@ -61,7 +61,7 @@ final class ArmedDocks implements Radio {
             report(Reply.fresh(value));
         }
 
-        void report(Reply word) {
+        public void report(Reply word) {
             contactMillis.add(nowMillis());
             long armEnd = lastSeq;
             listener.heard(id, ++seq, word, kept -> lastSeq = kept || lastSeq != armEnd ? lastSeq : 0);
@@ -71,17 +71,17 @@ final class ArmedDocks implements Radio {
     private final Simulation sim;
     private final Map<String, Dock> docks = new HashMap<>();
     private Listener listener;
-    long endpoint;
+    public long endpoint;
 
-    ArmedDocks(Simulation sim) {
+    public ArmedDocks(Simulation sim) {
         this.sim = sim;
     }
 
-    Dock dock(String id) {
+    public Dock dock(String id) {
         return docks.computeIfAbsent(id, Dock::new);
     }
 
-    void crowd() {
+    public void crowd() {
         listener.missed();
     }
 

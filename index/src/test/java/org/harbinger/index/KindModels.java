@@ -7,15 +7,15 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 
 /** Valid models for bike docks, which differ with the seed. */
-final class KindModels {
+public final class KindModels {
     private KindModels() {}
 
-    static Fitter fitter(long seed) {
+    public static Fitter fitter(long seed) {
         History history = new History(new long[] {0, 3_600_000}, new double[] {3, 9}, 600_000, 7_200_000);
         return Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, seed);
     }
 
-    static ByteString of(long seed) {
+    public static ByteString of(long seed) {
         return ByteString.copyFrom(fitter(seed).kindModel());
     }
 }

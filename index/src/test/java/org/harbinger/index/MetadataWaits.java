@@ -7,44 +7,44 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.metadata.Topology;
 
 /** Steps for metadata that may have gone on somewhere else. */
-final class MetadataWaits {
+public final class MetadataWaits {
     private MetadataWaits() {}
 
-    static void powerCut(TestCluster cluster, List<String> servers, int seconds) {
+    public static void powerCut(TestCluster cluster, List<String> servers, int seconds) {
         servers.forEach(server -> cluster.machine(server).losePower());
         startAfter(cluster, servers, seconds);
     }
 
     /** Kills the processes, on machines that stay up. Their disks lose what was not synced, as in a power cut. */
-    static void restart(TestCluster cluster, List<String> servers, int seconds) {
+    public static void restart(TestCluster cluster, List<String> servers, int seconds) {
         servers.forEach(server -> cluster.machine(server).crash());
         servers.forEach(server -> cluster.machine(server).disk().losePower());
         startAfter(cluster, servers, seconds);
     }
 
-    static void startAfter(TestCluster cluster, List<String> servers, int seconds) {
+    public static void startAfter(TestCluster cluster, List<String> servers, int seconds) {
         cluster.runSeconds(seconds);
         servers.forEach(cluster::start);
         cluster.runSeconds(20);
     }
 
     /** The metadata has no leader, and {@code status} says for whom it waits and what to do. */
-    static void assertWaitsFor(TestCluster cluster, String whom) {
+    public static void assertWaitsFor(TestCluster cluster, String whom) {
         assertWaitsFor(cluster.status(), whom);
     }
 
-    static void assertWaitsFor(ClusterStatus status, String whom) {
+    public static void assertWaitsFor(ClusterStatus status, String whom) {
         assertThat(status.groups().getFirst().leader()).isEmpty();
         assertThat(status.problems().getFirst().what()).contains(whom);
         assertThat(status.problems().getFirst().action()).endsWith("harbinger servers recover");
     }
 
     /** Does as {@code status} says, and checks that nothing was forced. */
-    static void goOn(TestCluster cluster) {
+    public static void goOn(TestCluster cluster) {
         goOn(cluster, cluster.node());
     }
 
-    static void goOn(TestCluster cluster, IndexNode asked) {
+    public static void goOn(TestCluster cluster, IndexNode asked) {
         Topology before = asked.topology();
         assertThat(cluster.await(asked.admin().forceRecovery(List.of()))).contains("Every group has a leader.");
         Topology after = cluster.await(asked.admin().currentTopology());

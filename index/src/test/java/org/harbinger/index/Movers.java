@@ -26,7 +26,7 @@ import org.harbinger.index.metadata.wire.Loss;
  * Sensors that are moved, removed, pushed to and read, and looked for wherever they have been. Unlike {@link Traffic}, it lets
  * a recovery undo a write only if that was made before a loss, and was saved in an area that the recovery closed.
  */
-final class Movers {
+public final class Movers {
     private static final int SENSORS = 200;
 
     /** A removal has no state. */
@@ -64,7 +64,7 @@ final class Movers {
     private final Set<CellRange> closed = new HashSet<>();
     private long lossMillis;
 
-    Movers(TestCluster cluster, Random random) {
+    public Movers(TestCluster cluster, Random random) {
         this.cluster = cluster;
         this.random = random;
         this.all = cluster.register(SENSORS).stream().map(Mover::new).toList();
@@ -72,7 +72,7 @@ final class Movers {
     }
 
     /** Does one thing on one server. */
-    void act() {
+    public void act() {
         assertThat(faults).isEmpty();
         String server = any(cluster.running());
         IndexNode node = cluster.node(server);
@@ -89,13 +89,13 @@ final class Movers {
         }
     }
 
-    void demandAll() {
+    public void demandAll() {
         all.forEach(one -> cluster.startSearch(
                 any(cluster.running()), TestCluster.verifying(one.places().getLast())));
     }
 
     /** A sensor may be missing only from a closed area, and only if the cluster says so. */
-    void assertRegistered() {
+    public void assertRegistered() {
         cluster.runSeconds(Traffic.WRITE_MILLIS / 1_000);
         Map<String, Sensor> held = new HashMap<>();
         cluster.listAll().forEach(one -> held.put(one.sensor().id(), one.sensor()));
@@ -117,7 +117,7 @@ final class Movers {
         assertThat(missing).isLessThanOrEqualTo(loss.getUnnamed() ? missing : loss.getSensors());
     }
 
-    void assertWithinBudgets() {
+    public void assertWithinBudgets() {
         assertThat(faults).isEmpty();
         cluster.transmissions.forEach((id, sent) -> {
             assertThat(sent).as(id).extracting(Transmission::seq).isSorted().doesNotHaveDuplicates();
@@ -189,7 +189,7 @@ final class Movers {
     }
 
     /** Servers have just been lost, perhaps with the only copies of some writes. */
-    void noteLoss() {
+    public void noteLoss() {
         lossMillis = cluster.sim.nowMillis();
     }
 

@@ -5,14 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Which of a removal and a registration were acknowledged, when one was started shortly after the other. */
-record RemovalRace(boolean deleted, boolean saved) {
+public record RemovalRace(boolean deleted, boolean saved) {
     /** Either has time to finish, or to pass the point of no return, with this many steps' start. */
-    static final int STEPS = 40;
+    public static final int STEPS = 40;
 
     private static final long STEP_NANOS = 500_000;
 
     /** The removal has a start of {@code step} half-milliseconds. If that is negative, the registration has. */
-    static RemovalRace run(
+    public static RemovalRace run(
             TestCluster cluster,
             int step,
             Supplier<CompletableFuture<?>> removal,

@@ -26,34 +26,34 @@ import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 
 /** Simulated servers whose names, addresses and seeds the test chooses. */
-final class Site {
-    final Simulation sim;
-    final List<Box> boxes = new ArrayList<>();
-    final List<String> saved = new ArrayList<>();
+public final class Site {
+    public final Simulation sim;
+    public final List<Box> boxes = new ArrayList<>();
+    public final List<String> saved = new ArrayList<>();
     private final Random random = new Random(1);
     private int written;
 
     /** A machine, with the server that it runs. */
-    final class Box {
-        final Machine machine = sim.addMachine("m" + boxes.size(), Role.SERVER, 2);
-        final String name;
-        String address = machine.name() + ":1";
-        VersionRange speaks = ClusterVersion.SPOKEN;
-        Host host;
-        IndexNode node;
+    public final class Box {
+        public final Machine machine = sim.addMachine("m" + boxes.size(), Role.SERVER, 2);
+        public final String name;
+        public String address = machine.name() + ":1";
+        public VersionRange speaks = ClusterVersion.SPOKEN;
+        public Host host;
+        public IndexNode node;
 
-        Box(String name) {
+        public Box(String name) {
             this.name = name;
         }
 
-        Box start(Map<String, String> seeds) {
+        public Box start(Map<String, String> seeds) {
             machine.crash();
             host = machine.boot();
             node = IndexNode.start(host, new NodeConfig(name, address, "", "", seeds), usual -> usual.speaking(speaks));
             return this;
         }
 
-        void register(int count) {
+        public void register(int count) {
             List<Sensor> sensors = IntStream.range(0, count)
                     .mapToObj(_ -> TestCluster.sensor("d" + written++, random))
                     .toList();
@@ -64,11 +64,11 @@ final class Site {
             });
         }
 
-        ClusterStatus status() {
+        public ClusterStatus status() {
             return await(node.admin().status());
         }
 
-        Answer search() {
+        public Answer search() {
             Loop loop = host.queryLoops().getFirst();
             return await(CompletableFuture.supplyAsync(
                             () -> node.search(TestCluster.everything(), ApiKey.ANONYMOUS, loop), loop)
@@ -77,12 +77,12 @@ final class Site {
     }
 
     /** No machines yet. */
-    Site(Simulation sim) {
+    public Site(Simulation sim) {
         this.sim = sim;
     }
 
     /** A healthy cluster of {@code s0}, {@code s1} and so on, with 100 sensors. */
-    Site(long seed, int servers) {
+    public Site(long seed, int servers) {
         this(new Simulation(seed));
         IntStream.range(0, servers).forEach(n -> add("s" + n));
         boxes.forEach(box -> box.start(seedsOf(boxes.subList(0, 3))));
@@ -97,23 +97,23 @@ final class Site {
         assertThat(boxes.getFirst().status().problems()).isEmpty();
     }
 
-    Box add(String name) {
+    public Box add(String name) {
         Box box = new Box(name);
         boxes.add(box);
         return box;
     }
 
-    static Map<String, String> seedsOf(List<Box> boxes) {
+    public static Map<String, String> seedsOf(List<Box> boxes) {
         Map<String, String> seeds = new TreeMap<>();
         boxes.forEach(box -> seeds.put(box.name, box.address));
         return seeds;
     }
 
-    <T> T await(CompletableFuture<T> result) {
+    public <T> T await(CompletableFuture<T> result) {
         return sim.await(result, Duration.ofMinutes(2));
     }
 
-    void runSeconds(int seconds) {
+    public void runSeconds(int seconds) {
         sim.runFor(Duration.ofSeconds(seconds));
     }
 }

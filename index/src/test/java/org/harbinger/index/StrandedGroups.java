@@ -16,9 +16,10 @@ import org.harbinger.index.metadata.wire.GroupEntry;
  *
  * @param holders those of one group; all but the first {@code survivors} are lost
  */
-record StrandedGroups(Topology metadata, List<String> holders, int survivors) {
+public record StrandedGroups(Topology metadata, List<String> holders, int survivors) {
     /** Picks such a loss at random, among those that pass {@code test}. */
-    static StrandedGroups any(TestCluster cluster, int survivors, Random random, Predicate<StrandedGroups> test) {
+    public static StrandedGroups any(
+            TestCluster cluster, int survivors, Random random, Predicate<StrandedGroups> test) {
         Topology metadata = cluster.node().topology();
         List<StrandedGroups> losses = new ArrayList<>();
         for (GroupEntry group : metadata.groups()) {
@@ -32,33 +33,33 @@ record StrandedGroups(Topology metadata, List<String> holders, int survivors) {
         return losses.get(random.nextInt(losses.size()));
     }
 
-    List<String> lost() {
+    public List<String> lost() {
         return holders.subList(survivors, holders.size());
     }
 
     /** A split cuts at a sensor's own cell, so even the smallest area around that one touches two shards. */
-    boolean touches(Query query) {
+    public boolean touches(Query query) {
         Cells.Footprint footprint = new Cells.Footprint(query.area());
         return metadata.shardsOf(query.kind()).stream()
                 .anyMatch(shard -> includes(shard.members()) && footprint.touches(shard.fromCell(), shard.toCell()));
     }
 
-    boolean isOnItsHolders(Sensor sensor) {
+    public boolean isOnItsHolders(Sensor sensor) {
         return holders.containsAll(holdersOf(sensor));
     }
 
     /** Whether a server is all that is left of some group. */
-    boolean isNeededByAGroup(String server) {
+    public boolean isNeededByAGroup(String server) {
         return metadata.groups().stream()
                 .map(GroupEntry::getMembersList)
                 .anyMatch(members -> includes(members) && members.contains(server));
     }
 
-    boolean includesTheMetadata() {
+    public boolean includesTheMetadata() {
         return includes(metadata.membersOf(Topology.METADATA_GROUP));
     }
 
-    boolean includesAPartition() {
+    public boolean includesAPartition() {
         return metadata.directoryGroups().stream().anyMatch(partition -> includes(partition.getMembersList()));
     }
 

@@ -51,12 +51,12 @@ public final class TestCluster {
     public final Map<String, List<Transmission>> transmissions = new TreeMap<>();
 
     /** What every sensor answers from now on. */
-    Reply reply = Reply.fresh(7);
+    public Reply reply = Reply.fresh(7);
 
     /** Makes the radio of each gateway that starts from now on. */
-    Function<Host, Radio> radios = this::plainRadio;
+    public Function<Host, Radio> radios = this::plainRadio;
 
-    Duration replyDelay = Duration.ofMillis(100);
+    public Duration replyDelay = Duration.ofMillis(100);
 
     private final Map<String, Machine> gateways = new HashMap<>();
     private final Map<String, Machine> machines = new TreeMap<>();
@@ -273,12 +273,12 @@ public final class TestCluster {
         }
     }
 
-    Machine gateway(String id) {
+    public Machine gateway(String id) {
         return gateways.computeIfAbsent(id, _ -> sim.addMachine(id, Role.GATEWAY, 1));
     }
 
     /** Starts a gateway, new or stopped. */
-    void startGateway(String id) {
+    public void startGateway(String id) {
         Host host = gateway(id).boot();
         Radio radio = radios.apply(host);
         host.network()
@@ -287,7 +287,7 @@ public final class TestCluster {
                         new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
     }
 
-    Radio plainRadio(Host host) {
+    public Radio plainRadio(Host host) {
         return new Radio() {
             @Override
             public boolean reaches(String sensor) {

@@ -6,11 +6,11 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.RequestArrival;
 
 /** A caller whose requests carry the token with this hash, and are judged as the HTTP front has them judged. */
-record TokenHolder(String hash) {
+public record TokenHolder(String hash) {
     /** The holder of the token that a {@link TestCluster} is created with. */
-    static final TokenHolder FIRST = new TokenHolder("hash");
+    public static final TokenHolder FIRST = new TokenHolder("hash");
 
-    <T> CompletableFuture<T> at(IndexNode node, Function<IndexNode, CompletableFuture<T>> request) {
+    public <T> CompletableFuture<T> at(IndexNode node, Function<IndexNode, CompletableFuture<T>> request) {
         return new RequestArrival(node.clock(), 0, this::check, RequestArrival.Terms.NONE)
                 .during(() -> request.apply(node));
     }

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Random writes, moves, splits and searches on any running server, some of them for docks that can be armed. It keeps what
  * each id may be registered as, and judges every answer by that.
  */
-final class Traffic {
-    static final int SENSORS = 100;
+public final class Traffic {
+    public static final int SENSORS = 100;
 
     private static final int DOCKS = 8;
 
@@ -39,14 +39,14 @@ final class Traffic {
     private static final int WRITTEN = 50;
 
     /** After this, a write that has not been answered is saved or never will be. */
-    static final int WRITE_MILLIS = 45_000;
+    public static final int WRITE_MILLIS = 45_000;
 
     /** What is known of one id. */
-    static final class Known {
-        final String id;
-        final Set<Optional<Sensor>> allowed = new HashSet<>();
+    public static final class Known {
+        public final String id;
+        public final Set<Optional<Sensor>> allowed = new HashSet<>();
         /** What a restore that is under way would add. */
-        Optional<Sensor> restorable = Optional.empty();
+        public Optional<Sensor> restorable = Optional.empty();
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
         /** What the id may be registered as where no write was lost. */
@@ -60,11 +60,11 @@ final class Traffic {
         private long version;
         private long seq;
 
-        Known(String id) {
+        public Known(String id) {
             this.id = id;
         }
 
-        void allow(Optional<Sensor> state) {
+        public void allow(Optional<Sensor> state) {
             allowed.add(state);
             earlier.add(state);
             withoutLoss.add(state);
@@ -72,34 +72,34 @@ final class Traffic {
         }
 
         /** For a survivor that has only the start of its log. */
-        void allowEarlierStates() {
+        public void allowEarlierStates() {
             List.copyOf(earlier).forEach(this::allow);
         }
     }
 
-    final List<Known> known =
+    public final List<Known> known =
             IntStream.range(0, SENSORS).mapToObj(n -> new Known("d" + n)).toList();
-    final List<String> faults = new ArrayList<>();
+    public final List<String> faults = new ArrayList<>();
 
     /** Whether a write that is acknowledged now may be held only by servers that will be lost. */
-    boolean atRisk;
+    public boolean atRisk;
 
     /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
-    boolean mayHaveAdded;
+    public boolean mayHaveAdded;
 
     /**
      * The metadata of a new cluster, while the old one may serve beside it. Writes then carry the new token. The old one's answers
      * are judged by what had been acknowledged at the {@linkplain #noteLoss loss}.
      */
     @Nullable
-    Topology newCluster;
+    public Topology newCluster;
 
     private final TestCluster cluster;
     private final Random random;
     private final ArmedDocks radio;
     private final Map<String, Sensor> docks = new HashMap<>();
 
-    Traffic(TestCluster cluster, Random random) {
+    public Traffic(TestCluster cluster, Random random) {
         this.cluster = cluster;
         this.random = random;
         this.radio = new ArmedDocks(cluster.sim);
@@ -112,11 +112,11 @@ final class Traffic {
         IntStream.range(0, SENSORS).forEach(n -> known.get(n).allow(Optional.of(sensors.get(n))));
     }
 
-    void run(int millis) {
+    public void run(int millis) {
         runUntil(() -> false, millis);
     }
 
-    boolean runUntil(BooleanSupplier done, int mostMillis) {
+    public boolean runUntil(BooleanSupplier done, int mostMillis) {
         for (int left = mostMillis; left > 0 && !done.getAsBoolean(); ) {
             // Long stretches are thinned out, so that the time goes to the moments around each fault.
             int step = Math.min(left, Math.min(left, mostMillis - left) < 3_000 ? 25 : 100);
@@ -131,7 +131,7 @@ final class Traffic {
     }
 
     /** Asks only for the docks, which arms them once their budgets allow. */
-    void demandDocks(int seconds) {
+    public void demandDocks(int seconds) {
         for (int second = 0; second < seconds; second += 10) {
             radio.dock("d" + random.nextInt(DOCKS)).set(random.nextBoolean() ? 0 : 9);
             IntStream.range(0, DOCKS).forEach(this::demand);
@@ -140,7 +140,7 @@ final class Traffic {
     }
 
     /** Registers a sensor again, and checks that this is acknowledged. */
-    void bringBack(Known one) {
+    public void bringBack(Known one) {
         Sensor sensor = somewhere(one);
         one.allow(Optional.of(sensor));
         noteVersion(one, cluster.await(cluster.registry().put(sensor)).version());
@@ -148,7 +148,7 @@ final class Traffic {
     }
 
     /** The contacts of any stretch fit the buckets of reads and of reports, which is what keeps them to 30 an hour. */
-    void assertWithinBudgets() {
+    public void assertWithinBudgets() {
         for (int n = 0; n < DOCKS; n++) {
             List<Long> times = radio.dock("d" + n).contactMillis;
             for (int first = 0; first < times.size(); first++) {
@@ -167,23 +167,23 @@ final class Traffic {
     }
 
     /** Keeps what the servers that have just been lost must still show, if they go on by themselves. */
-    void noteLoss() {
+    public void noteLoss() {
         for (Known one : known) {
             one.statesAtLoss = Set.copyOf(one.withoutLoss);
             one.seqAtLoss = one.seq;
         }
     }
 
-    void watchForAdditions() {
+    public void watchForAdditions() {
         mayHaveAdded =
                 known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
     }
 
-    boolean isWritten(Known one) {
+    public boolean isWritten(Known one) {
         return known.subList(FIRST_WRITTEN, FIRST_WRITTEN + WRITTEN).contains(one);
     }
 
-    String anyServer() {
+    public String anyServer() {
         return cluster.running().get(random.nextInt(cluster.running().size()));
     }
 
@@ -207,7 +207,7 @@ final class Traffic {
     }
 
     /** Lists a random square of about 2 km, which touches only a few shards. */
-    void searchSomewhere() {
+    public void searchSomewhere() {
         Sensor corner = TestCluster.sensor("corner", random);
         double north = corner.lat() + 0.02;
         double east = corner.lon() + 0.03;

@@ -1,0 +1,83 @@
+package org.harbinger.index.arm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.ArmedDocks;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The chances that are stated for different ranges of one armed river gauge. */
+class ArmedChancesTest {
+    private static final Range FLOODED = Range.atLeast(1);
+
+    private final TestCluster cluster = new TestCluster(5, 3);
+    private final ArmedDocks radio = new ArmedDocks(cluster.sim);
+    private final Sensor sensor =
+            Sensor.of("r", "river-gauge", "north", 51.5, -0.12).withReports(true);
+    private final ArmedDocks.Dock gauge = radio.dock(sensor.id());
+
+    /** Leaves the gauge at 0.2 m, armed for 1 m and read half a minute ago. */
+    @BeforeEach
+    void arm() {
+        gauge.set(0.2);
+        cluster.radios = _ -> radio;
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
+        cluster.await(cluster.registry().put(sensor));
+        cluster.settle();
+        askFor(1_000);
+        cluster.search("s0", asking(FLOODED).withWaitMillis(1_000).withThresholds(1, 0));
+        askFor(30);
+        assertThat(gauge.arm.getEdgesList()).containsExactly(1.0);
+    }
+
+    @Test
+    void shouldNotGiveARangeLessChanceThanAPartOfIt() {
+        askFor(1_000);
+        radio.crowd();
+        cluster.runSeconds(5);
+
+        float part = look(Range.atMost(0.9)).probability(0);
+        assertThat(look(Range.atLeast(-100)).probability(0))
+                .as("every value that the kind can have")
+                .isGreaterThanOrEqualTo(part - 0.001f);
+    }
+
+    @Test
+    void shouldRejectARangeThatNoValueOfTheKindIsIn() {
+        askFor(1_000);
+        for (int report = 1; report <= 3; report++) {
+            gauge.set(report % 2 * 3);
+            cluster.runSeconds(2);
+        }
+
+        Rows rows = look(Range.atLeast(1_000));
+        assertThat(rows.label(0))
+                .as("at %s, for %s", rows.probability(0), rows.reason(0))
+                .isEqualTo(Label.REJECTED);
+    }
+
+    private void askFor(int seconds) {
+        for (int second = 0; second < seconds; second += 5) {
+            look(FLOODED);
+            cluster.runSeconds(5);
+        }
+    }
+
+    private Query asking(Range range) {
+        return Query.of(sensor.kind(), new Area.Circle(sensor.lat(), sensor.lon(), 1), range, Mode.RELIABLE)
+                .withWaitMillis(0);
+    }
+
+    private Rows look(Range range) {
+        return cluster.search(cluster.running().getLast(), asking(range)).rows();
+    }
+}

@@ -1,0 +1,202 @@
+package org.harbinger.index.arm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.ArmedDocks;
+import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio;
+import org.harbinger.protocol.wire.Arm;
+import org.harbinger.protocol.wire.Result;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A dock that north has armed is given to south, still with {@code reports}. It keeps an arm for each gateway. */
+class FormerGatewayTest {
+    private final TestCluster cluster = new TestCluster(5, 1);
+    private final ArmedDocks northsRadio = new ArmedDocks(cluster.sim);
+    private final ArmedDocks southsRadio = new ArmedDocks(cluster.sim);
+    private final ArmedDocks.Dock north = northsRadio.dock("d");
+    private final ArmedDocks.Dock south = southsRadio.dock("d");
+    private Sensor sensor =
+            Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12).withReports(true);
+
+    @BeforeEach
+    void arm() {
+        restart("north", northsRadio);
+        restart("south", southsRadio);
+        cluster.await(cluster.registry().put(sensor));
+        driveFor(1_200);
+        assertThat(north.arm.getEdgesList()).containsExactly(4.5);
+    }
+
+    @Test
+    void shouldCancelThroughTheFormerGatewayAndThenArmThroughTheNew() {
+        moveSouth(-0.12);
+        driveFor(5_400);
+
+        assertThat(north.arm.getEdgesList()).isEmpty();
+        assertThat(south.arm.getEdgesList()).containsExactly(4.5);
+        assertThatNoHourHasOver(30);
+    }
+
+    @Test
+    void shouldReadThroughTheFormerGatewayOnlyToCancelItsArm() {
+        cluster.runSeconds(10);
+        moveSouth(-0.12);
+        int reads = north.reads;
+        driveFor(3_600);
+
+        assertThat(north.reads).isEqualTo(reads + 1);
+        assertThat(north.arm.getEdgesList()).isEmpty();
+    }
+
+    @Test
+    void shouldNotReadAPausedSensorToCancelItsArm() {
+        cluster.runSeconds(10);
+        sensor = new Sensor("d", TestCluster.KIND, "south", 51.5, -0.12, "", 0, 30, true).withReports(true);
+        cluster.await(cluster.registry().put(sensor));
+        int reads = north.reads;
+        driveFor(600);
+
+        assertThat(north.reads).isEqualTo(reads);
+        assertThat(south.reads).isZero();
+    }
+
+    @Test
+    void shouldRememberTheFormerGatewayThroughRemovalAndANewPlace() {
+        cluster.await(cluster.registry().delete("d"));
+        moveSouth(-0.13);
+        driveFor(5_400);
+
+        assertThat(north.arm.getEdgesList()).isEmpty();
+        assertThatNoHourHasOver(30);
+    }
+
+    @Test
+    void shouldNotArmAgainWhileTheFormerGatewayIsOnlyCutOff() {
+        cluster.sim.network().isolate(cluster.gateway("north"));
+        cluster.runSeconds(20);
+        moveSouth(-0.12);
+        driveFor(5_400);
+
+        assertThat(south.reads).isGreaterThan(15);
+        assertThat(south.arm.getEdgesList()).isEmpty();
+        assertThatNoHourHasOver(30);
+    }
+
+    /** Otherwise its later reports would be numbered below a read. */
+    @Test
+    void shouldEndTheArmOfADeviceThatHoldsOnlyOneWithItsFirstReadThroughTheNewGateway() {
+        restart("south", northsRadio);
+        cluster.sim.network().isolate(cluster.gateway("north"));
+        cluster.runSeconds(600);
+        moveSouth(-0.12);
+        int reads = north.reads;
+        driveFor(300);
+
+        assertThat(north.reads).isGreaterThan(reads);
+        assertThat(north.arm.getEdgesList()).isEmpty();
+    }
+
+    @Test
+    void shouldKeepBackTheLastReportOfAnArmWhoseGatewayHasBeenDeleted() {
+        cluster.gateway("north").crash();
+        cluster.runSeconds(20);
+        moveSouth(-0.12);
+        cluster.await(cluster.admin().deleteGateway("north"));
+
+        assertThatItIsArmedAgainWithFiveContactsKeptBack();
+    }
+
+    @Test
+    void shouldKeepBackTheLastReportOfAnArmThatItsGatewayCanNoLongerReach() {
+        restart("north", new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return false;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                throw new AssertionError("it is not on the list");
+            }
+        });
+        moveSouth(-0.12);
+
+        assertThatItIsArmedAgainWithFiveContactsKeptBack();
+    }
+
+    @Test
+    void shouldReadThroughTheNewGatewayWhileTheFormerIsAlwaysBusy() {
+        restart("north", new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                done.accept(new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty()));
+            }
+        });
+        moveSouth(-0.12);
+        driveFor(1_800);
+        assertThat(south.reads).isGreaterThan(4);
+
+        restart("north", northsRadio);
+        driveFor(600);
+        assertThat(north.arm.getEdgesList()).isEmpty();
+    }
+
+    private void assertThatItIsArmedAgainWithFiveContactsKeptBack() {
+        north.arm = Arm.getDefaultInstance();
+        driveFor(1_800);
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+        cluster.runSeconds(10);
+        north.contactMillis.clear();
+        south.contactMillis.clear();
+        driveFor(5_400);
+
+        assertThat(south.arm.getEdgesList()).containsExactly(4.5);
+        assertThatNoHourHasOver(25);
+    }
+
+    private void moveSouth(double lon) {
+        sensor = Sensor.of("d", TestCluster.KIND, "south", 51.5, lon).withReports(true);
+        cluster.await(cluster.registry().put(sensor));
+    }
+
+    private void driveFor(int seconds) {
+        for (int step = 0; step < seconds / 10; step++) {
+            north.set(step / 7 % 2 * 7);
+            south.set(step / 7 % 2 * 7);
+            cluster.search("s0", TestCluster.nearby());
+            cluster.demand(sensor);
+            cluster.runSeconds(10);
+        }
+    }
+
+    private void assertThatNoHourHasOver(int most) {
+        List<Long> contacts = Stream.concat(north.contactMillis.stream(), south.contactMillis.stream())
+                .sorted()
+                .toList();
+        assertThat(contacts).hasSizeGreaterThan(most);
+        for (int i = most; i < contacts.size(); i++) {
+            assertThat(Duration.ofMillis(contacts.get(i) - contacts.get(i - most)))
+                    .isGreaterThan(Duration.ofHours(1));
+        }
+    }
+
+    private void restart(String gateway, Radio radio) {
+        cluster.radios = _ -> radio;
+        cluster.gateway(gateway).crash();
+        cluster.startGateway(gateway);
+    }
+}

@@ -1,0 +1,72 @@
+package org.harbinger.index.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.audit.wire.UsageCount.Figure;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class UsageTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private List<Sensor> docks;
+
+    @BeforeEach
+    void register() {
+        docks = cluster.register(10);
+        cluster.settle();
+    }
+
+    @Test
+    void shouldCountEachContactOfThePastHourOnce() {
+        docks.forEach(cluster::demand);
+        cluster.runSeconds(3_000);
+        assertThat(total(Figure.GATEWAY_CONTACTS)).isEqualTo(transmissions()).isGreaterThanOrEqualTo(10);
+        assertThat(total(Figure.KIND_READS_PER_HOUR)).isEqualTo(10 * 30);
+        assertThat(total(Figure.APP_CONTACTS)).isPositive();
+
+        cluster.runSeconds(700);
+
+        assertThat(total(Figure.GATEWAY_CONTACTS)).isLessThanOrEqualTo(transmissions() - 10);
+        assertThat(total(Figure.APP_CONTACTS)).isZero();
+    }
+
+    @Test
+    void shouldCountASensorAsSpentUntilItsBudgetAllowsARead() {
+        for (int i = 0; i < 8; i++) {
+            cluster.demand(docks.getFirst());
+            cluster.runSeconds(6);
+        }
+        assertThat(total(Figure.KIND_SPENT_SENSORS)).isEqualTo(1);
+        assertThat(usage().of(Figure.GATEWAY_CONTACTS, docks.getFirst().gateway())
+                        .getPerS())
+                .isBetween(0.02, 1.0);
+
+        cluster.runSeconds(900);
+
+        assertThat(total(Figure.KIND_SPENT_SENSORS)).isZero();
+    }
+
+    @Test
+    void shouldSayThatADeadServersCountsAreMissing() {
+        assertThat(usage().isComplete()).isTrue();
+
+        cluster.machine("s2").crash();
+
+        assertThat(usage().isComplete()).isFalse();
+    }
+
+    private long transmissions() {
+        return cluster.transmissions.values().stream().mapToLong(List::size).sum();
+    }
+
+    private long total(Figure figure) {
+        return usage().ofAll(figure).getTotal();
+    }
+
+    private Usage usage() {
+        return cluster.await(cluster.node("s0").usage().everywhere());
+    }
+}

@@ -1,0 +1,130 @@
+package org.harbinger.index.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.Founding;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.metadata.Settings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The metadata's three servers lose their disks, so the operator creates a new cluster on them, with the same credentials.
+ * The other two were never lost, and are started again on their folders.
+ */
+class EarlierClusterTest {
+    private static final List<String> EMPTIED = List.of("s0", "s1", "s2");
+    private static final List<String> KEPT = List.of("s3", "s4");
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, true", "3, true"})
+    void shouldNotLetAFolderOfTheEarlierClusterHarmTheNewOne(long seed, boolean onceRecovered) {
+        TestCluster cluster = new TestCluster(seed, 5);
+        cluster.register(300);
+        cluster.settle();
+        if (onceRecovered) {
+            recoverOnce(cluster);
+        }
+        cluster.runSeconds(60);
+        cluster.running().forEach(server -> cluster.machine(server).crash());
+        List<Sensor> saved = createAnew(cluster);
+
+        for (String server : KEPT) {
+            try {
+                cluster.start(server);
+            } catch (UncheckedIOException refused) {
+                cluster.machine(server).crash(); // That would be right.
+            }
+        }
+        cluster.runSeconds(60);
+        for (String server : EMPTIED) {
+            cluster.machine(server).crash();
+            cluster.start(server);
+        }
+        cluster.runSeconds(60);
+        KEPT.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(120);
+
+        for (String server : EMPTIED) {
+            Answer answer = cluster.search(server, TestCluster.everything());
+            List<String> ids = TestCluster.ids(answer);
+            long kept = saved.stream().filter(one -> ids.contains(one.id())).count();
+            assertThat(List.of(answer.complete(), kept, ids.size() - kept))
+                    .as("on %s: complete, the new cluster's sensors, and the earlier cluster's", server)
+                    .isEqualTo(List.of(true, (long) saved.size(), 0L));
+        }
+    }
+
+    @Test
+    void shouldNotLetAWipedServerJoinTheEarlierClusterWhileItsSeedsAreAway() {
+        TestCluster cluster = new TestCluster(1, 5);
+        cluster.register(20);
+        cluster.running().forEach(server -> cluster.machine(server).crash());
+        List<Sensor> saved = createAnew(cluster);
+        cluster.runSeconds(10);
+        EMPTIED.forEach(server -> cluster.machine(server).crash());
+        cluster.machine("s2").disk().wipe();
+
+        List.of("s2", "s3", "s4").forEach(cluster::start);
+        cluster.runSeconds(15);
+
+        assertThat(cluster.node("s2").topology().version()).isZero();
+        KEPT.forEach(server -> cluster.machine(server).crash());
+        List.of("s0", "s1").forEach(cluster::start);
+        cluster.settle();
+        cluster.assertHolds(saved);
+    }
+
+    /** No seed has a cluster, so there is no other that could be meant. */
+    @Test
+    void shouldJoinTheClusterThatCallsIfEverySeedIsEmptyToo() {
+        TestCluster cluster = new TestCluster(1, 5);
+        EMPTIED.forEach(server -> cluster.machine(server).crash());
+        EMPTIED.forEach(server -> cluster.machine(server).disk().wipe());
+
+        EMPTIED.forEach(cluster::start);
+        cluster.runSeconds(15);
+
+        long id = cluster.node("s3").topology().clusterId();
+        assertThat(EMPTIED).allMatch(server -> cluster.node(server).topology().clusterId() == id);
+    }
+
+    /** A power cut after which one machine does not boot. */
+    private static void recoverOnce(TestCluster cluster) {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        List.of("s0", "s1", "s3", "s4").forEach(cluster::start);
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(List.of("s2")));
+        cluster.machine("s2").disk().wipe();
+        cluster.start("s2");
+        cluster.settle();
+    }
+
+    private static List<Sensor> createAnew(TestCluster cluster) {
+        for (String server : EMPTIED) {
+            cluster.machine(server).disk().wipe();
+            cluster.start(server);
+        }
+        Settings settings = Settings.DEFAULT.withShardSensors(TestCluster.SHARD_SENSORS);
+        cluster.await(cluster.node("s0").createCluster(new Founding("hash", settings, 2)));
+        cluster.await(cluster.admin()
+                .putGateways(TestCluster.GATEWAYS.stream()
+                        .map(id -> new Gateway(id, id + ":1", 1_000, false))
+                        .toList()));
+        Random random = new Random(5);
+        List<Sensor> sensors = IntStream.range(0, 100)
+                .mapToObj(n -> TestCluster.sensor("new" + n, random))
+                .toList();
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+        cluster.settle();
+        return sensors;
+    }
+}

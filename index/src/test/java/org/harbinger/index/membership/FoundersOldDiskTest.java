@@ -1,0 +1,55 @@
+package org.harbinger.index.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import org.harbinger.api.Answer;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A cluster grew from one server to three. The founder returns on a copy of its disk from when it was alone. */
+class FoundersOldDiskTest {
+    private final TestCluster cluster = new TestCluster(3, 1);
+
+    @BeforeEach
+    void putTheOldDiskBack() {
+        cluster.register(20);
+        var whenAlone = cluster.machine("s0").disk().copy();
+        List.of("s1", "s2").forEach(cluster::start);
+        cluster.runSeconds(60);
+        cluster.settle();
+        cluster.await(cluster.registry().put(TestCluster.sensor("late", new Random(1))));
+        cluster.machine("s0").losePower();
+        cluster.machine("s0").disk().restore(whenAlone);
+        cluster.runSeconds(40);
+    }
+
+    @Test
+    void shouldGiveNoCompleteAnswerThatLacksALaterSensor() {
+        assertNoWrongAnswerAfterItsStart();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "while nobody calls it, the founder sees exactly what a cluster of one sees after a restart",
+            withExceptions = AssertionError.class)
+    void shouldGiveNoneWhileTheOthersAreDownEither() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        assertNoWrongAnswerAfterItsStart();
+    }
+
+    private void assertNoWrongAnswerAfterItsStart() {
+        cluster.start("s0");
+        cluster.runSeconds(20);
+
+        Answer answer = cluster.search("s0", TestCluster.everything());
+
+        assertThat(answer.complete() && !TestCluster.ids(answer).contains("late"))
+                .as("complete without the later sensor")
+                .isFalse();
+    }
+}

@@ -1,0 +1,116 @@
+package org.harbinger.index.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.MetadataWaits.powerCut;
+import static org.harbinger.index.MetadataWaits.startAfter;
+
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** After a power cut, the metadata's own voters decide whether the cluster goes on. Nobody here calls an operator. */
+class ControlSeatsTest {
+    private TestCluster cluster;
+    private List<Sensor> sensors;
+
+    @ParameterizedTest(name = "{1} of {0} servers dead for {2} s")
+    @CsvSource({"4,1,0", "4,1,60", "5,1,0", "5,1,10", "5,1,60", "5,2,10", "5,2,60", "8,2,10", "8,2,60"})
+    void shouldGoOnAfterAPowerCutBesideDeadSeats(int servers, int dead, int seconds) {
+        create(servers);
+        seats().subList(0, dead).forEach(seat -> cluster.machine(seat).losePower());
+        cluster.runSeconds(seconds);
+
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @ParameterizedTest(name = "{1} of {0} disks")
+    @CsvSource({"4,1", "5,1", "5,2"})
+    void shouldGoOnAfterAPowerCutThatWipesSeatsAndSpendNoBudget(int servers, int wiped) {
+        create(servers);
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        all.subList(0, wiped).forEach(server -> cluster.machine(server).disk().wipe());
+
+        startAfter(cluster, all, 120);
+
+        cluster.settle();
+        cluster.assertHolds(sensors);
+        sensors.forEach(cluster::demand);
+        cluster.runSeconds(2);
+        assertThat(cluster.transmissions).hasSameSizeAs(sensors);
+    }
+
+    @Test
+    void shouldGoOnAfterAPowerCutThatWipesOneOfThreeSeatsAmongFiveServers() {
+        cluster = TestCluster.withThreeCopies(1, 5);
+        sensors = cluster.register(20);
+        cluster.settle();
+        List<String> all = cluster.running();
+        String wiped = seats().getFirst();
+        all.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(wiped).disk().wipe();
+
+        startAfter(cluster, all, 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    /** {@code -Dseats.servers=1000} runs it at full size. */
+    @Test
+    void shouldGoOnWhenASeatAndTwoOtherServersOfManyNeverBoot() {
+        create(Integer.getInteger("seats.servers", 20));
+        List<String> seats = seats();
+        cluster.running().stream()
+                .filter(server -> !seats.contains(server))
+                .limit(2)
+                .forEach(server -> cluster.machine(server).losePower());
+        cluster.runSeconds(60);
+        cluster.machine(seats.getFirst()).losePower();
+
+        powerCut(cluster, cluster.running(), 120);
+
+        cluster.assertHolds(sensors);
+    }
+
+    /** Three of the five that start agree on who the seats are, and the five are most of the cluster. */
+    @Test
+    void shouldNotGoOnFromFormerSeatsWithOneOldCopy() {
+        create(9);
+        List<String> former = seats();
+        SimDisk.Image old = cluster.machine(former.get(2)).disk().copy();
+        former.subList(0, 2).forEach(seat -> cluster.machine(seat).losePower());
+        cluster.runSeconds(60);
+        former.subList(2, 4).forEach(seat -> cluster.machine(seat).losePower());
+        cluster.runSeconds(60);
+        List<Sensor> all = cluster.register(30);
+        List<String> present = cluster.running();
+        present.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(former.get(2)).disk().restore(old);
+
+        startAfter(cluster, former, 120);
+
+        assertThat(cluster.status().groups().getFirst().leader()).isEmpty();
+        startAfter(
+                cluster,
+                present.stream().filter(server -> !former.contains(server)).toList(),
+                0);
+        cluster.assertHolds(all);
+    }
+
+    private void create(int servers) {
+        cluster = new TestCluster(1, servers);
+        sensors = cluster.register(20);
+        cluster.runSeconds(10);
+        cluster.settle();
+    }
+
+    private List<String> seats() {
+        return cluster.node().topology().membersOf(Topology.METADATA_GROUP);
+    }
+}

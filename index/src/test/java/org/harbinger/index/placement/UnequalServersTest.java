@@ -1,0 +1,74 @@
+package org.harbinger.index.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.junit.jupiter.api.Test;
+
+/** One server with a small heap does not limit what the cluster holds. */
+class UnequalServersTest {
+    private static final String SMALL = "s4";
+
+    /** It has room for about 1,200 of the 3,000 sensors. */
+    private static final long SMALL_HEAP_BYTES = 8 << 20;
+
+    @Test
+    void shouldMoveReplicasOffAHeapThatFills() {
+        TestCluster cluster = new TestCluster(1, 6);
+        fill(cluster);
+
+        assertThat(cluster.node().topology().groups()).allMatch(group -> group.getMembersCount() == 5);
+    }
+
+    @Test
+    void shouldGiveUpFifthCopiesWhereNoOtherServerCanTakeThemAndMakeThemAgainOnceThereIsRoom() {
+        TestCluster cluster = new TestCluster(1, 5);
+        fill(cluster);
+
+        assertThat(cluster.node().topology().groups())
+                .extracting(GroupEntry::getMembersCount)
+                .containsOnly(4, 5);
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.what().contains("fewer than 5 copies"));
+
+        restartSmallServer(cluster, 4L << 30);
+        assertThat(cluster.node().topology().groups()).allMatch(group -> group.getMembersCount() == 5);
+    }
+
+    private static void fill(TestCluster cluster) {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(200)));
+        restartSmallServer(cluster, SMALL_HEAP_BYTES);
+        Random random = new Random(1);
+        String text = "x".repeat(250);
+        List<Sensor> sensors = IntStream.range(0, 3_000)
+                .mapToObj(n -> TestCluster.sensor("d" + n, random)
+                        .withAttributes(Map.of("a", n + text, "b", text, "c", text, "d", text)))
+                .toList();
+        for (int from = 0; from < sensors.size(); from += 30) {
+            cluster.await(cluster.registry().putAll(sensors.subList(from, from + 30)));
+            cluster.runSeconds(2);
+        }
+        cluster.runSeconds(30);
+
+        cluster.assertHolds(sensors);
+        assertThat(cluster.status().servers().get(4).sensors()).isPositive();
+        var groups = List.copyOf(cluster.node().topology().groups());
+        cluster.runSeconds(330);
+        assertThat(cluster.node().topology().groups())
+                .as("nothing goes back and forth")
+                .containsExactlyElementsOf(groups);
+    }
+
+    private static void restartSmallServer(TestCluster cluster, long heapBytes) {
+        cluster.machine(SMALL).crash();
+        cluster.machine(SMALL).setHeapBytes(heapBytes);
+        cluster.start(SMALL);
+        cluster.settle();
+    }
+}

@@ -1,0 +1,93 @@
+package org.harbinger.index.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pushes for a sensor that has been restored, or removed and registered again. */
+class PushesAcrossLivesTest {
+    private TestCluster cluster = new TestCluster(1, 3);
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldTakeOnlyALaterValueForASensorThatWasOutOfServiceAtARestore(boolean newCluster) {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading earlier = PushedReading.of("d", 9, cluster.sim.nowMillis() - 1_000);
+        push(PushedReading.outOfService("d", cluster.sim.nowMillis()));
+        List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
+        cluster.runSeconds(60);
+        if (newCluster) {
+            long nowNanos = cluster.sim.nowNanos();
+            cluster = new TestCluster(2, 1);
+            cluster.sim.runFor(Duration.ofNanos(nowNanos - cluster.sim.nowNanos()));
+        }
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(1_000));
+        cluster.await(cluster.admin().restoreSensors(saved));
+        cluster.await(cluster.admin().markRestore(false));
+        cluster.runSeconds(10);
+        PushedReading later = PushedReading.of("d", 12, cluster.sim.nowMillis() - 1_000);
+
+        assertThat(push(earlier).answeredOutOfService()).isTrue();
+
+        Registered back = push(later);
+        assertThat(back.answeredOutOfService()).isFalse();
+        assertThat(back.reading().value()).isEqualTo(12);
+    }
+
+    @Test
+    void shouldTakeOnlyALaterValueForASensorThatWasOutOfServiceAtAForcedRecovery() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading earlier = PushedReading.of("d", 9, cluster.sim.nowMillis() - 1_000);
+        push(PushedReading.outOfService("d", cluster.sim.nowMillis()));
+        cluster.settle();
+        List<String> lost = List.of("s0", "s1");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(10);
+        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.runSeconds(10);
+        PushedReading later = PushedReading.of("d", 12, cluster.sim.nowMillis() - 1_000);
+
+        assertThat(push(earlier).answeredOutOfService()).isTrue();
+        assertThat(push(later).answeredOutOfService()).isFalse();
+    }
+
+    @Test
+    void shouldNotTakeARepeatFromAClockThatIsAheadAtTheNextPlaceOfItsId() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading ahead = PushedReading.of("d", 9, cluster.sim.nowMillis() + 4_000);
+        assertThat(push(ahead).reading()).isNotNull();
+        cluster.await(cluster.registry().delete("d"));
+        cluster.await(cluster.registry().put(dock(40)));
+        cluster.runSeconds(1);
+
+        assertThat(push(ahead).reading()).isNull();
+
+        cluster.runSeconds(1);
+        assertThat(push(PushedReading.of("d", 3, cluster.sim.nowMillis() + 4_000))
+                        .reading())
+                .isNotNull();
+    }
+
+    private Registered push(PushedReading reading) {
+        assertThat(cluster.await(cluster.registry().push(List.of(reading), "")).refused())
+                .isEmpty();
+        return cluster.await(cluster.registry().get("d"));
+    }
+
+    private static Sensor dock(double lat) {
+        return new Sensor("d", TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false);
+    }
+}

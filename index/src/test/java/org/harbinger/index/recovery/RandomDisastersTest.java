@@ -1,0 +1,472 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.ShardReplicas;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.Traffic;
+import org.harbinger.index.Traffic.Known;
+import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.GroupEntry;
+import org.harbinger.index.placement.MetadataWitnesses;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Loses majorities, recovers and restores, twice a seed, while {@link Traffic} goes on. Survivors lag, are cut off or are
+ * empty; whole groups are lost; any server is disturbed meanwhile; and the lost servers boot on their folders during the
+ * recovery, after it, or while the survivors are away. {@code -Drecoveries.seeds=N} tries more seeds.
+ */
+class RandomDisastersTest {
+    private static final int MOST_TRIES = 5;
+
+    /** What was done, for the message of a failure. */
+    private final List<String> story = new ArrayList<>();
+
+    private final Set<String> lost = new TreeSet<>();
+    private TestCluster cluster;
+    private Random random;
+    private Traffic traffic;
+    private List<String> servers;
+
+    /** Whether a disk has been wiped or damaged since the cluster was last healthy. */
+    private boolean diskLost;
+
+    private long backupMark;
+
+    /** Whether the last disaster left the metadata without a majority, so that the recovery had to force it. */
+    private boolean metadataForced;
+
+    /** Whether an id may have been added between the backup's start and the recovery's end. */
+    private boolean addedSinceBackup;
+
+    static LongStream seeds() {
+        long first = Long.getLong("recoveries.first", 0);
+        return LongStream.range(first, first + Long.getLong("recoveries.seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void shouldLoseNothingMoreAndHideNothing(long seed) {
+        random = new Random(seed * 7_919 + 2);
+        random.nextInt();
+        cluster = new TestCluster(seed, random.nextBoolean() ? 3 : 4 + random.nextInt(4));
+        servers = cluster.running();
+        traffic = new Traffic(cluster, random);
+        try {
+            for (int round = 0; round < 2; round++) {
+                traffic.demandDocks(random.nextBoolean() ? 20 : 600);
+                awaitHealth();
+                traffic.watchForAdditions();
+                backupMark = cluster.await(cluster.admin().beginBackup());
+                List<BackedUp> backup = cluster.listAll().stream()
+                        .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model()))
+                        .toList();
+                lose();
+                recover();
+                addedSinceBackup = traffic.mayHaveAdded;
+                bringLostBack();
+                compare();
+                makeWhole(backup);
+            }
+            traffic.demandDocks(100);
+            traffic.assertWithinBudgets();
+            assertThat(traffic.faults).isEmpty();
+        } catch (AssertionError | RuntimeException failure) {
+            throw new AssertionError(servers + " " + story, failure);
+        }
+    }
+
+    private void lose() {
+        Topology metadata = cluster.node().topology();
+        List<GroupEntry> groups = random.nextInt(3) == 0 ? metadata.directoryGroups() : List.copyOf(metadata.groups());
+        List<String> holders = new ArrayList<>(any(groups).getMembersList());
+        Collections.shuffle(holders, random);
+        String behind = holders.getFirst();
+        traffic.atRisk = true;
+        traffic.run(2_000);
+        if (servers.size() > 3 && random.nextInt(3) == 0) {
+            String drained = any(servers);
+            tell("drain " + drained);
+            cluster.await(cluster.admin().drain(drained, true));
+        }
+        traffic.run(random.nextInt(1_000));
+        boolean cutOff = random.nextInt(3) == 0;
+        if (cutOff) {
+            tell("cut off " + behind);
+            cluster.sim.network().isolate(cluster.machine(behind));
+        } else {
+            stop(behind);
+        }
+        traffic.run(random.nextInt(any(List.of(500, 9_000, 9_000, 50_000))));
+        if (!cutOff && !metadata.membersOf(Topology.METADATA_GROUP).contains(behind) && random.nextInt(3) == 0) {
+            spoil(behind);
+        }
+        List<String> keepingMetadata = cluster.running().stream()
+                .filter(this::hasACopyOfTheMetadata)
+                .filter(this::votesInEveryCopyOfTheMetadata)
+                .toList();
+        holders.subList(1, holders.size()).forEach(this::lose);
+        cluster.sim.network().heal();
+        // Without any copy of the metadata, only a new cluster helps.
+        boolean metadataIsElsewhere = cluster.running().stream()
+                .anyMatch(server -> !server.equals(behind)
+                        && keepingMetadata.contains(server)
+                        && cluster.node(server)
+                                .topology()
+                                .membersOf(Topology.METADATA_GROUP)
+                                .contains(server)
+                        && metadata.membersOf(Topology.METADATA_GROUP).contains(server));
+        int fate = metadataIsElsewhere ? random.nextInt(4) : -1;
+        if (fate == 0) {
+            lose(behind);
+        } else if (fate == 1 && cluster.running().stream().anyMatch(one -> !one.equals(behind) && isSeed(one))) {
+            stop(behind);
+            wipe(behind);
+        }
+        traffic.noteLoss();
+        List<String> metadataVoters = List.copyOf(metadata.membersOf(Topology.METADATA_GROUP));
+        long metadataVotersLeft = metadataVoters.stream()
+                .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))
+                .count();
+        metadataForced = metadataVotersLeft <= metadataVoters.size() / 2;
+        if (!lost.contains(behind) && !cluster.machine(behind).isUp()) {
+            start(behind);
+        }
+        traffic.run(random.nextInt(any(List.of(3_000, 40_000))));
+        traffic.atRisk = false;
+    }
+
+    /** The others' statuses can name it for a tick after it has deleted its replica. */
+    private boolean hasACopyOfTheMetadata(String server) {
+        return ShardReplicas.groups(cluster, server).stream().anyMatch(group -> group.id() == Topology.METADATA_GROUP);
+    }
+
+    /** A server's cached metadata can still name it when the metadata has just moved on, and its replica is about to be deleted. */
+    private boolean votesInEveryCopyOfTheMetadata(String server) {
+        return cluster.running().stream()
+                .flatMap(holder -> ShardReplicas.groups(cluster, holder).stream())
+                .filter(group -> group.id() == Topology.METADATA_GROUP && group.isSound())
+                .allMatch(group -> group.status().voters().contains(server));
+    }
+
+    /** Starts a server on a damaged or empty disk, and gives it too little time to catch up. */
+    private void spoil(String server) {
+        if (random.nextBoolean()) {
+            wipe(server);
+        } else {
+            diskLost = true;
+            tell("damage " + server + " " + cluster.machine(server).disk().damage());
+        }
+        start(server);
+        traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
+        traffic.known.forEach(Known::allowEarlierStates);
+    }
+
+    /** Runs the command until it succeeds, as an operator would. The first run may be disturbed. */
+    private void recover() {
+        CompletableFuture<?> run = forceRecovery();
+        if (random.nextInt(3) > 0) {
+            traffic.runUntil(() -> run.isDone() || isRecovering(), 120_000);
+            traffic.run(random.nextInt(1 << random.nextInt(1, 14)));
+            if (random.nextBoolean() && isRecovering()) {
+                some(List.copyOf(lost)).forEach(this::boot);
+                traffic.run(random.nextInt(1_000));
+            }
+            disturb();
+        } else if (traffic.runUntil(run::isDone, 400_000) && !run.isCompletedExceptionally()) {
+            tell("done: " + run.join());
+            return;
+        }
+        persist("the recovery", this::forceRecovery);
+    }
+
+    private CompletableFuture<?> forceRecovery() {
+        String server = traffic.anyServer();
+        tell("recover on " + server + " without " + lost);
+        // The lost servers will boot, and only a cluster of three is sure to wait for its survivor then.
+        return cluster.node(server)
+                .admin()
+                .forceRecovery(List.copyOf(lost), "hash at " + cluster.sim.nowNanos(), servers.size() == 3);
+    }
+
+    private boolean isRecovering() {
+        return cluster.running().stream()
+                .anyMatch(server -> cluster.node(server).topology().isRecovering());
+    }
+
+    private void disturb() {
+        String server = traffic.anyServer();
+        int millis = random.nextInt(random.nextBoolean() ? 500 : 8_000);
+        switch (random.nextInt(4)) {
+            case 0 -> {
+                stop(server);
+                traffic.run(millis);
+                start(server);
+            }
+            case 1 -> {
+                tell("pause " + server + " for " + millis);
+                cluster.machine(server).pause();
+                traffic.run(millis);
+                cluster.machine(server).resume();
+            }
+            case 2 -> {
+                tell("cut off " + server + " for " + millis);
+                cluster.sim.network().isolate(cluster.machine(server));
+                traffic.run(millis);
+                cluster.sim.network().heal();
+            }
+            default -> {}
+        }
+    }
+
+    private void bringLostBack() {
+        Topology recovered = cluster.running().stream()
+                .map(server -> cluster.node(server).topology())
+                .max(Comparator.comparingLong(Topology::version))
+                .orElseThrow();
+        traffic.newCluster = recovered.cluster().getRepairs().hasOldCluster() ? recovered : null;
+        traffic.run(random.nextInt(random.nextBoolean() ? 500 : 20_000));
+        List<String> away = random.nextInt(3) == 0 ? cluster.running() : List.of();
+        away.forEach(this::stop);
+        List.copyOf(lost).forEach(this::boot);
+        traffic.run(random.nextInt(away.isEmpty() ? 200 : 15_000));
+        away.forEach(this::start);
+        traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
+        disturb();
+        traffic.run(5_000);
+        if (traffic.newCluster != null) {
+            traffic.newCluster = null;
+            persist(
+                    "the word that the old cluster has stopped",
+                    () -> cluster.admin().forceRecovery(List.of()));
+        }
+    }
+
+    /** Whatever is absent, and should not be, must be owned up to. */
+    private void compare() {
+        servers.forEach(
+                server -> persist("the end of a drain", () -> cluster.admin().drain(server, false)));
+        cluster.runSeconds(Traffic.WRITE_MILLIS / 1_000);
+        awaitHealth();
+        Map<String, Sensor> held = new HashMap<>();
+        cluster.listAll().forEach(one -> held.put(one.sensor().id(), one.sensor()));
+        Topology metadata = cluster.await(cluster.admin().currentTopology());
+        var loss = metadata.cluster().getRepairs().getLoss();
+        for (String server : servers) {
+            Answer answer = cluster.search(server, TestCluster.everything());
+            assertThat(TestCluster.ids(answer)).as("on %s", server).containsExactlyInAnyOrderElementsOf(held.keySet());
+            assertThat(answer.complete())
+                    .as("complete on %s", server)
+                    .isEqualTo(!metadata.cluster().getRepairs().hasLoss());
+        }
+        int missing = 0;
+        for (Known one : traffic.known) {
+            Optional<Sensor> state = Optional.ofNullable(held.get(one.id));
+            if (state.isPresent()) {
+                assertThat(one.allowed).as(one.id).contains(state);
+            }
+            missing += one.allowed.contains(state) ? 0 : 1;
+            one.allow(state);
+            one.allowed.retainAll(Set.of(state));
+        }
+        assertThat(missing)
+                .as("missing sensors")
+                .isLessThanOrEqualTo(loss.getUnnamed() ? missing : (int) loss.getSensors());
+    }
+
+    /** Restores the backup or goes without it, and then registers whatever is absent. */
+    private void makeWhole(List<BackedUp> backup) {
+        if (random.nextInt(3) > 0) {
+            restore(backup);
+        } else {
+            tell("abandon");
+            cluster.await(cluster.admin().markRestore(false));
+        }
+        traffic.known.stream()
+                .filter(one -> one.allowed.contains(Optional.empty()))
+                .forEach(traffic::bringBack);
+    }
+
+    private void restore(List<BackedUp> backup) {
+        for (BackedUp saved : backup) {
+            Known one = traffic.known.get(Integer.parseInt(saved.sensor().id().substring(1)));
+            one.restorable = Optional.of(saved.sensor());
+            one.allow(one.restorable);
+        }
+        if (random.nextBoolean()) {
+            CompletableFuture<?> first = startRestore(backup);
+            traffic.runUntil(first::isDone, random.nextInt(1 << random.nextInt(1, 12)));
+            disturb();
+        }
+        var loss = cluster.await(cluster.admin().currentTopology())
+                .cluster()
+                .getRepairs()
+                .getLoss();
+        Object missing = persist("the restore", () -> startRestore(backup));
+        if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
+            // An id was registered after the backup began, so the cluster must not say that it is whole.
+            assertThat(addedSinceBackup || metadataForced)
+                    .as("an added id or a forced map, without which the backup's mark must cover the loss")
+                    .isTrue();
+            assertThat(missing.toString()).contains("Sensors may still be missing");
+            compare();
+            tell("abandon");
+            cluster.await(cluster.admin().markRestore(false));
+        } else {
+            assertThat(missing).isEqualTo(List.of());
+        }
+        traffic.run(2_000);
+        compare();
+        traffic.known.forEach(one -> one.restorable = Optional.empty());
+        Set<String> ids = new HashSet<>(TestCluster.ids(cluster.search(servers.getFirst(), TestCluster.everything())));
+        assertThat(traffic.known).filteredOn(one -> !traffic.isWritten(one)).allMatch(one -> ids.contains(one.id));
+    }
+
+    private CompletableFuture<?> startRestore(List<BackedUp> backup) {
+        String server = traffic.anyServer();
+        tell("restore on " + server);
+        var admin = cluster.node(server).admin();
+        long highestSeq = backup.stream()
+                .mapToLong(one -> one.reading() == null ? 0 : one.reading().seq())
+                .max()
+                .orElseThrow();
+        return admin.markRestore(true)
+                .thenCompose(_ -> admin.beginRestore(highestSeq))
+                .thenCompose(_ -> admin.restoreSensors(backup))
+                .thenCompose(_ -> admin.endRestore(backupMark));
+    }
+
+    private Object persist(String what, Supplier<CompletableFuture<?>> command) {
+        for (int tries = 0; tries < MOST_TRIES; tries++) {
+            CompletableFuture<?> run = command.get();
+            assertThat(traffic.runUntil(run::isDone, 400_000))
+                    .as("the end of %s", what)
+                    .isTrue();
+            if (!run.isCompletedExceptionally()) {
+                Optional.ofNullable(run.join()).ifPresent(result -> tell("done: " + result));
+                return run.join();
+            }
+            tell("refused: " + run.exceptionNow().getMessage());
+            traffic.run(3_000);
+            if (diskLost && lost.isEmpty()) {
+                goOnIfAsked();
+            }
+            renewLostSeeds();
+        }
+        throw new AssertionError(what + " keeps failing: " + cluster.status());
+    }
+
+    /** Every server runs, so any that went on from a recovery has had its say. The step excuses no loss. */
+    private void goOnIfAsked() {
+        if (cluster.status().problems().stream()
+                .anyMatch(problem -> problem.action().equals(MetadataWitnesses.WAY_ON))) {
+            tell("go on");
+            Topology before = cluster.node().topology();
+            traffic.runUntil(cluster.admin().forceRecovery(List.of())::isDone, 400_000);
+            if (!before.isRecovering()) {
+                assertThat(cluster.node().topology().epoch())
+                        .as("the epoch after going on")
+                        .isEqualTo(before.epoch());
+            }
+        }
+    }
+
+    /** An empty server joins only through its seeds, and its log asks for others if they are all lost. */
+    private void renewLostSeeds() {
+        for (String server : cluster.running()) {
+            if (cluster.node(server).topology().version() == 0
+                    && servers.stream()
+                            .filter(one -> isSeed(one) && !one.equals(server))
+                            .allMatch(lost::contains)) {
+                tell("new seeds for " + server);
+                cluster.machine(server).crash();
+                cluster.start(server, servers);
+            }
+        }
+    }
+
+    private void awaitHealth() {
+        ClusterStatus status = cluster.status();
+        for (int second = 0; second < 180 && !isSound(status); second++) {
+            cluster.runSeconds(1);
+            status = cluster.status();
+        }
+        assertThat(isSound(status)).as("%s", status).isTrue();
+        diskLost = false;
+    }
+
+    private boolean isSound(ClusterStatus status) {
+        return status.servers().size() == servers.size()
+                && status.problems().stream().allMatch(problem -> problem.what().startsWith("A recovery lost"));
+    }
+
+    private void lose(String server) {
+        stop(server);
+        lost.add(server);
+    }
+
+    /** A lost server's power comes back, or it gets a new disk. */
+    private void boot(String server) {
+        if (random.nextInt(5) == 0) {
+            wipe(server);
+        }
+        lost.remove(server);
+        start(server);
+    }
+
+    private void stop(String server) {
+        tell("stop " + server);
+        if (random.nextBoolean()) {
+            cluster.machine(server).losePower();
+        } else {
+            cluster.machine(server).crash();
+        }
+    }
+
+    private void start(String server) {
+        tell("start " + server);
+        cluster.start(server);
+    }
+
+    private void wipe(String server) {
+        tell("wipe " + server);
+        diskLost = true;
+        cluster.machine(server).disk().wipe();
+    }
+
+    /** An empty server finds the cluster through these. */
+    private boolean isSeed(String server) {
+        return servers.indexOf(server) < 3;
+    }
+
+    private <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    private List<String> some(List<String> choices) {
+        return choices.stream().filter(_ -> random.nextInt(3) > 0).toList();
+    }
+
+    private void tell(String what) {
+        story.add(cluster.sim.nowNanos() / 1_000_000 + " " + what);
+    }
+}

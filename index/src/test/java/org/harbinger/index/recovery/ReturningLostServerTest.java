@@ -1,0 +1,288 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.TokenHolder;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.sim.Machine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Two servers lose power while the third is away, and the operator forces a recovery from the third. When the power is
+ * back, the two start by themselves on their folders, as the systemd unit has them do.
+ */
+class ReturningLostServerTest {
+    private static final List<String> LOST = List.of("s0", "s1");
+
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final List<Sensor> sensors = new ArrayList<>(cluster.register(120));
+    private List<String> lost = LOST;
+    private TokenHolder writer = TokenHolder.FIRST;
+
+    @Test
+    void shouldKeepWhatWasAcknowledgedAfterTheRecovery() {
+        recoverFromALaggingServer(true);
+        register("new", 100); // Enough for a split, whose new group gets an id that the lost servers have used.
+
+        LOST.forEach(cluster::start);
+        cluster.runSeconds(300);
+        // It is too late to do as the manual says.
+        for (String server : LOST) {
+            cluster.machine(server).crash();
+            cluster.machine(server).disk().wipe();
+            cluster.start(server);
+            cluster.runSeconds(120);
+        }
+
+        assertListsEachOnce("s2");
+    }
+
+    @Test
+    void shouldListEachSensorOnce() {
+        recoverFromALaggingServer(true);
+
+        LOST.forEach(cluster::start);
+        cluster.runSeconds(300);
+
+        cluster.running().forEach(this::assertListsEachOnce);
+    }
+
+    @Test
+    void shouldNotLoseAWriteThatTheLostServersAcknowledgeWhileTheSurvivorIsAway() {
+        recoverFromALaggingServer(false);
+        cluster.machine("s2").crash();
+
+        LOST.forEach(cluster::start);
+        writeIfPossible("s0");
+        cluster.start("s2");
+        cluster.runSeconds(120);
+
+        assertListsEachOnce("s2");
+    }
+
+    @Test
+    void shouldRejoinEmptyByItselfAndKeepItsOldFilesAside() throws IOException {
+        recoverFromALaggingServer(true);
+        register("new", 100);
+
+        LOST.forEach(cluster::start);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.settle().groups()).allMatch(group -> group.copies() == 3);
+        cluster.assertHolds(sensors);
+        String aside = "written-off-" + cluster.node().topology().epoch() + "-";
+        for (String server : LOST) {
+            cluster.machine(server).losePower();
+            assertThat(cluster.machine(server).boot().disk().list())
+                    .contains(aside + "map.cache")
+                    .anyMatch(name -> name.startsWith(aside + "log-"));
+        }
+    }
+
+    @Test
+    void shouldNotServeAsTheOldClusterAfterAQuickRecovery() {
+        cluster.settle();
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(12);
+        LOST.forEach(server -> cluster.machine(server).losePower());
+        cluster.await(cluster.admin().forceRecovery(LOST));
+
+        LOST.forEach(cluster::start);
+        writeIfPossible("s0");
+        cluster.sim.network().heal();
+        cluster.runSeconds(30);
+
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldWriteNobodyOffWhoIsBackBeforeTheMapIsForced() {
+        cluster.settle();
+        LOST.forEach(server -> cluster.machine(server).losePower());
+        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        cluster.runSeconds(20);
+        LOST.forEach(cluster::start);
+
+        assertThat(cluster.refusal(recovery)).hasMessageContaining("still answer");
+        assertThat(cluster.node().topology().epoch()).isZero();
+    }
+
+    @Test
+    void shouldWaitForASurvivorThatWasWrittenOffItself() {
+        recoverFromALaggingServer(true);
+        cluster.start("s0");
+        cluster.runSeconds(30);
+
+        recoverFrom("s1");
+        writeWhileTheSurvivorIsAway("s1");
+        cluster.assertHolds(sensors);
+    }
+
+    /** To the lost servers this is a power cut beside a dead server, so they go on as the old cluster. */
+    @Test
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorWhoseCopiesHadAllBeenReplaced() {
+        cluster.start("s3");
+        cluster.settle();
+        String survivor =
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
+        cluster.machine(survivor).crash();
+        cluster.runSeconds(90);
+
+        recoverFrom(survivor);
+        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        writeWhileTheSurvivorIsAway(survivor);
+    }
+
+    /** A cluster never waits for a server that it has removed, and that server's folder does not know of the removal. */
+    @Test
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHadBeenRemoved() {
+        cluster.start("s3");
+        cluster.settle();
+        String survivor =
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
+        cluster.machine(survivor).crash();
+        cluster.runSeconds(90);
+        cluster.await(cluster.admin().removeServer(survivor));
+
+        recoverFrom(survivor);
+        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        writeWhileTheSurvivorIsAway(survivor);
+    }
+
+    /** A machine without a battery sets its clock to about when it stopped. A process may also find it set back. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldNotTakeALongStopForARestartWhenTheClocksAreBehind(boolean reboots) {
+        cluster.runSeconds(10);
+        cluster.machine("s2").crash();
+        cluster.runSeconds(12);
+        long stoppedNanos = cluster.sim.nowNanos();
+        LOST.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::crash);
+        cluster.start("s2");
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().forceRecovery(LOST));
+
+        Duration back = Duration.ofNanos(stoppedNanos - cluster.sim.nowNanos());
+        LOST.forEach(server -> cluster.machine(server).clock().jump(back));
+
+        writeWhileTheSurvivorIsAway("s2");
+    }
+
+    /** Their next stop would count from then, and pass for a restart. */
+    @Test
+    void shouldWriteNobodyOffWhoRanForAWhileBeforeTheMapIsForced() {
+        cluster.runSeconds(10);
+        LOST.forEach(server -> cluster.machine(server).crash());
+        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        cluster.runSeconds(15);
+        cluster.start("s0");
+        cluster.runSeconds(6);
+        cluster.machine("s0").crash();
+
+        assertThat(cluster.refusal(recovery)).hasMessageContaining("still answer");
+    }
+
+    /** It was given the metadata after the cluster's creation, and had lost it again. */
+    @Test
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHeldTheMapOnlyForAWhile() {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withReplicas(3, 3)));
+        List.of("s3", "s4").forEach(cluster::start);
+        cluster.settle();
+        List<String> first = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
+        cluster.await(cluster.admin().drain(first.getLast(), true));
+        cluster.runSeconds(5);
+        cluster.settle();
+        cluster.await(cluster.admin().drain(first.getLast(), false));
+        String survivor = cluster.node().topology().membersOf(Topology.METADATA_GROUP).stream()
+                .filter(server -> !first.contains(server))
+                .findFirst()
+                .orElseThrow();
+        cluster.machine(survivor).crash();
+        cluster.runSeconds(90);
+
+        recoverFrom(survivor);
+        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        writeWhileTheSurvivorIsAway(survivor);
+    }
+
+    private void recoverFrom(String survivor) {
+        lost = cluster.running();
+        lost.forEach(server -> cluster.machine(server).losePower());
+        cluster.start(survivor);
+        cluster.runSeconds(60);
+        cluster.await(cluster.admin().forceRecovery(lost));
+    }
+
+    private void writeWhileTheSurvivorIsAway(String survivor) {
+        cluster.machine(survivor).crash();
+        lost.forEach(cluster::start);
+        writeIfPossible(lost.getFirst());
+        cluster.start(survivor);
+        cluster.runSeconds(60);
+
+        assertThat(cluster.listAll())
+                .extracting(Registered::sensor)
+                .filteredOn(one -> one.id().equals("late"))
+                .containsExactlyElementsOf(sensors.subList(120, sensors.size()));
+    }
+
+    private void writeIfPossible(String server) {
+        cluster.runSeconds(20);
+        Sensor late = TestCluster.sensor("late", new Random(3));
+        if (cluster.await(
+                writer.at(cluster.node(server), node -> node.registry().put(late))
+                        .handle((_, failure) -> failure == null))) {
+            sensors.add(late);
+        }
+    }
+
+    private void recoverFromALaggingServer(boolean missesASplit) {
+        cluster.settle();
+        cluster.machine("s2").crash();
+        cluster.runSeconds(12);
+        if (missesASplit) {
+            cluster.await(cluster.admin().splitBusiest(1));
+            cluster.runSeconds(15);
+        }
+        LOST.forEach(server -> cluster.machine(server).losePower());
+        cluster.start("s2");
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.runSeconds(30);
+        assertListsEachOnce("s2");
+    }
+
+    private void register(String prefix, int count) {
+        Random random = new Random(9);
+        List<Sensor> more = IntStream.range(0, count)
+                .mapToObj(n -> TestCluster.sensor(prefix + n, random))
+                .toList();
+        assertThat(cluster.await(cluster.registry().putAll(more)).refused()).isEmpty();
+        sensors.addAll(more);
+        cluster.runSeconds(30);
+        assertListsEachOnce("s2");
+    }
+
+    private void assertListsEachOnce(String server) {
+        Answer answer = cluster.search(server, TestCluster.everything());
+        List<String> ids = TestCluster.ids(answer);
+        long absent = sensors.stream().filter(one -> !ids.contains(one.id())).count();
+        long repeats = ids.size() - ids.stream().distinct().count();
+        assertThat(List.of(answer.complete(), absent, repeats))
+                .as("on %s: complete, sensors absent, and sensors repeated", server)
+                .isEqualTo(List.of(true, 0L, 0L));
+    }
+}

@@ -1,0 +1,140 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.MetadataWaits.startAfter;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.TestCluster;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery from a majority of the seats shuts the rest out. One from a minority makes a new cluster, which reads no sensor at first. */
+class SuccessionTest {
+    private static final String COMMAND = "harbinger servers recover --old-cluster-stopped";
+
+    private final TestCluster cluster = new TestCluster(1, 5);
+    private final List<Sensor> sensors = cluster.register(20);
+
+    @Test
+    void shouldReadNoSensorAfterARecoveryFromAMinorityUntilTheOldClusterHasStopped() {
+        List<String> report = cluster.await(recover(lose(3), false));
+
+        assertThat(report.getLast()).endsWith(COMMAND);
+        assertThat(cluster.status().problems())
+                .anyMatch(problem -> problem.action().endsWith(COMMAND));
+        cluster.assertHolds(sensors);
+        assertThat(sensorsReadAfter(280)).isZero();
+
+        cluster.await(recover(List.of(), true));
+
+        assertThat(sensorsReadAfter(5))
+                .as("the old cluster may have read them until now")
+                .isZero();
+        assertThat(sensorsReadAfter(280)).isEqualTo(sensors.size());
+        assertThat(cluster.status().problems())
+                .noneMatch(problem -> problem.action().endsWith(COMMAND));
+    }
+
+    @Test
+    void shouldPauseNothingIfTheOperatorSaysAtOnceThatTheOldClusterHasStopped() {
+        cluster.await(recover(lose(3), true));
+
+        assertThat(paused()).isEmpty();
+    }
+
+    @Test
+    void shouldAlsoPauseNewGatewaysAndResumeNoneThatTheOperatorPaused() {
+        cluster.await(recover(lose(3), false));
+        cluster.await(cluster.admin()
+                .putGateways(List.of(
+                        new Gateway("east", "east:1", 10, false), new Gateway("north", "north:1", 1_000, true))));
+        assertThat(paused()).containsExactly("east", "north", "south");
+
+        cluster.await(recover(List.of(), true));
+
+        assertThat(paused()).containsExactly("north");
+    }
+
+    @Test
+    void shouldNotResumeGatewaysForARestoreOfItsOwnBackup() {
+        List<Gateway> saved = List.copyOf(cluster.node().topology().gateways());
+        cluster.await(recover(lose(3), false));
+
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().restoreGateways(saved, true));
+
+        assertThat(paused()).isEqualTo(TestCluster.GATEWAYS);
+    }
+
+    @Test
+    void shouldPauseTheGatewaysWhenASecondRunFinishesTheRecovery() {
+        List<String> lost = lose(3);
+        var _ = recover(lost, false);
+        cluster.sim.runUntil(
+                () -> cluster.running().stream()
+                        .anyMatch(server -> cluster.node(server).topology().isRecovering()),
+                Duration.ofMinutes(2));
+        MetadataWaits.restart(cluster, cluster.running(), 0);
+
+        cluster.await(recover(lost, false));
+
+        assertThat(paused()).isEqualTo(TestCluster.GATEWAYS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldShutTheLostServersOutAfterARecoveryFromAMajority(boolean anotherSurvivorStarts) {
+        List<String> lost = lose(2);
+        SimDisk.Image before = cluster.machine("s2").disk().copy();
+        MetadataWaits.powerCut(cluster, cluster.running(), 0);
+        cluster.await(recover(lost, false));
+        assertThat(paused()).isEmpty();
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s2").disk().restore(before);
+
+        startAfter(cluster, anotherSurvivorStarts ? List.of("s0", "s1", "s2", "s3") : List.of("s0", "s1", "s2"), 0);
+
+        for (String server : cluster.running()) {
+            boolean servesAsTheOldCluster = cluster.await(cluster.node(server)
+                    .admin()
+                    .currentTopology()
+                    .handle((metadata, _) -> metadata != null && metadata.epoch() == 0));
+            assertThat(servesAsTheOldCluster).as(server).isFalse();
+        }
+    }
+
+    private List<String> lose(int count) {
+        cluster.runSeconds(10);
+        cluster.settle();
+        List<String> lost = cluster.running().subList(0, count);
+        lost.forEach(server -> cluster.machine(server).losePower());
+        return lost;
+    }
+
+    private CompletableFuture<List<String>> recover(List<String> lost, boolean oldClusterStopped) {
+        return cluster.admin().forceRecovery(lost, "hash at " + cluster.sim.nowNanos(), oldClusterStopped);
+    }
+
+    private List<String> paused() {
+        return cluster.await(cluster.admin().currentTopology()).gateways().stream()
+                .filter(Gateway::paused)
+                .map(Gateway::id)
+                .toList();
+    }
+
+    /** How many sensors are contacted during a wait, and a demand for each after it. */
+    private int sensorsReadAfter(int seconds) {
+        cluster.transmissions.clear();
+        cluster.runSeconds(seconds);
+        sensors.forEach(cluster::demand);
+        cluster.runSeconds(2);
+        return cluster.transmissions.size();
+    }
+}

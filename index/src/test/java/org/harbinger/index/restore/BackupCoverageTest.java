@@ -1,0 +1,123 @@
+package org.harbinger.index.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Test;
+
+/** A recovery loses shards and the directory rows that name their sensors. Only some backups make up for that. */
+class BackupCoverageTest {
+    private final TestCluster cluster = TestCluster.withThreeCopies(5, 4);
+    private final List<Sensor> sensors = cluster.register(120);
+
+    private record Backup(long mark, List<BackedUp> sensors) {}
+
+    @Test
+    void shouldMakeAnswersCompleteIfNoSensorWasAddedSinceTheBackup() {
+        Backup backup = backUp();
+        cluster.await(cluster.registry().delete(sensors.getFirst().id()));
+        cluster.await(cluster.registry().putAll(sensors.subList(1, sensors.size())));
+        backUp();
+        loseUnnamedSensors();
+
+        assertThat(restore(backup)).isEmpty();
+
+        assertThat(isComplete()).isTrue();
+    }
+
+    @Test
+    void shouldKeepAnswersIncompleteUntilABackupFromAfterTheLastRegistration() {
+        Backup stale = backUp();
+        Backup later = addAndBackUp();
+        loseUnnamedSensors();
+
+        assertThat(restore(stale)).anyMatch(line -> line.contains("missing"));
+        assertThat(cluster.node().topology().cluster().getRepairs().getLoss().getUnnamed())
+                .isTrue();
+        assertThat(isComplete()).isFalse();
+
+        assertThat(restore(later)).isEmpty();
+        assertThat(isComplete()).isTrue();
+    }
+
+    @Test
+    void shouldTakeABackupWithoutAMarkToCoverNothing() {
+        Backup unmarked = new Backup(BackupMark.NONE, listed());
+        loseUnnamedSensors();
+
+        assertThat(restore(unmarked)).anyMatch(line -> line.contains("Sensors may still be missing"));
+
+        assertThat(isComplete()).isFalse();
+    }
+
+    @Test
+    void shouldEitherListASensorThatIsAddedAsItBeginsOrLoseItsMark() {
+        int keptMarks = 0;
+        for (int offset = 0; offset < 30; offset++) {
+            Sensor added = TestCluster.sensor("added" + offset, new Random(offset));
+            CompletableFuture<?> put = cluster.node("s3").registry().put(added);
+            cluster.sim.runFor(Duration.ofNanos(offset * 200_000L));
+            Backup backup = backUp();
+            cluster.await(put);
+
+            if (BackupMark.in(cluster.await(cluster.admin().currentTopology())) == backup.mark) {
+                keptMarks++;
+                assertThat(backup.sensors).extracting(BackedUp::sensor).contains(added);
+            }
+        }
+        assertThat(keptMarks).isStrictlyBetween(0, 30);
+    }
+
+    private Backup addAndBackUp() {
+        Random random = new Random(9);
+        for (int n = 0; n < 20; n++) {
+            cluster.await(cluster.registry().put(TestCluster.sensor("late" + n, random)));
+        }
+        return backUp();
+    }
+
+    private Backup backUp() {
+        long mark = cluster.await(cluster.admin().beginBackup());
+        assertThat(mark).isNotEqualTo(BackupMark.NONE);
+        return new Backup(mark, listed());
+    }
+
+    private List<BackedUp> listed() {
+        return cluster.listAll().stream().map(BackedUp::of).toList();
+    }
+
+    /** All servers are lost but one of the metadata's, which lacks some shards. */
+    private void loseUnnamedSensors() {
+        cluster.settle();
+        String survivor =
+                cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
+        cluster.await(cluster.admin().drain(survivor, true));
+        List<String> lost = cluster.running().stream()
+                .filter(server -> !server.equals(survivor))
+                .toList();
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.await(cluster.admin().forceRecovery(lost));
+        assertThat(cluster.node().topology().cluster().getRepairs().getLoss().getUnnamed())
+                .isTrue();
+    }
+
+    private List<String> restore(Backup backup) {
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(backup.sensors));
+        return cluster.await(cluster.admin().endRestore(backup.mark));
+    }
+
+    private boolean isComplete() {
+        return cluster.search(cluster.running().getFirst(), TestCluster.everything())
+                .complete();
+    }
+}

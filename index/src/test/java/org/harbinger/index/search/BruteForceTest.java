@@ -1,0 +1,348 @@
+package org.harbinger.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.TestCluster.KIND;
+import static org.harbinger.index.TestCluster.ids;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.DrawnArea;
+import org.harbinger.api.Field;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio;
+
+/**
+ * Every mode, with every parameter drawn from a seed, against a plain scan of what is known of each sensor. That is read
+ * before and after each query, and the query is judged only if nothing that it depends on has changed between.
+ */
+class BruteForceTest {
+    private static final int SENSORS = 240;
+    private static final int QUERIES = 150;
+
+    /** {@code trusted} is whether its forecast may be gone by, and {@code spent} whether a budget forbids a read. */
+    private record Known(
+            Sensor sensor, float probability, boolean fresh, boolean verified, boolean trusted, boolean spent) {}
+
+    /** For {@code top}, only the sensors that it lists, and in order. */
+    private record Expected(List<String> ids, List<Label> labels) {}
+
+    private TestCluster cluster;
+    private Random random;
+    private List<Sensor> sensors;
+    /** It has a replica of every shard. Another's forecasts may have been made a moment apart, and differ a little. */
+    private String server;
+
+    @Property(seed = "27", tries = 4, shrinking = ShrinkingMode.OFF)
+    void topCountsAndListingsAgreeWithAPlainScan(@ForAll long seed) {
+        judgeAll(seed, this::query);
+    }
+
+    @Property(seed = "28", tries = 4, shrinking = ShrinkingMode.OFF)
+    void soDoThoseThatWaitForVerifiedMatchesOrTakeOnlyTheNewestReadings(@ForAll long seed) {
+        judgeAll(seed, () -> readFor(strictQuery()));
+    }
+
+    private void judgeAll(long seed, Supplier<Query> queries) {
+        cluster = new TestCluster(seed, 3);
+        random = new Random(seed);
+        sensors = IntStream.range(0, SENSORS).mapToObj(this::sensor).toList();
+        cluster.await(cluster.registry().putAll(sensors));
+        cluster.settle();
+        int judged = 0;
+        for (int n = 0; n < QUERIES; n++) {
+            cluster.reply = Radio.Reply.fresh(random.nextInt(12));
+            cluster.demand(sensors.get(random.nextInt(SENSORS)));
+            cluster.sim.runFor(Duration.ofMillis(random.nextInt(2_000)));
+            judged += judge(queries.get()) ? 1 : 0;
+        }
+        assertThat(judged).isGreaterThan(QUERIES / 2);
+    }
+
+    /** Some share a place, and some are paused, and so never read. */
+    private Sensor sensor(int n) {
+        Sensor placed = TestCluster.sensor("d" + n, n % 10 == 0 ? new Random(0) : random);
+        return new Sensor(
+                        placed.id(),
+                        KIND,
+                        placed.gateway(),
+                        placed.lat(),
+                        placed.lon(),
+                        n % 2 == 0 ? "" : "Dock " + n,
+                        0,
+                        30,
+                        n % 7 == 0)
+                .withAttributes(Map.of("third", "" + n % 3, "eleventh", "" + n % 11));
+    }
+
+    private Query query() {
+        Sensor middle = random.nextBoolean() ? sensors.get(random.nextInt(SENSORS)) : sensor(1);
+        double degrees = random.nextDouble(0.08);
+        Area area = oneOf(
+                new Area.Circle(middle.lat(), middle.lon(), oneOf(0.0, 1e308, random.nextDouble(9_000))),
+                new Area.Circle(middle.lat(), middle.lon(), random.nextDouble(5_000)),
+                new Area.Circle(-middle.lat(), middle.lon() + 170, 2.1e7),
+                new Area.Box(middle.lon() - degrees, middle.lat() - degrees, middle.lon(), middle.lat() + degrees),
+                new Area.Box(middle.lon(), -90, middle.lon() - degrees, 90),
+                Area.EVERYWHERE);
+        int edge = random.nextInt(14);
+        Range range = oneOf(Range.atLeast(edge), new Range(0, edge), new Range(edge, edge + random.nextInt(5)));
+        double confidence = oneOf(0.9, 1.0, 0.01 + random.nextDouble(0.99));
+        return Query.of(KIND, area, range, oneOf(Mode.TOP, Mode.TOP, Mode.RELIABLE, Mode.COUNT))
+                .withThresholds(confidence, oneOf(0.0, confidence, random.nextDouble(confidence)))
+                // Those for verified matches that wait are drawn by strictQuery.
+                .withWaitMillis(confidence == 1 ? 0 : oneOf(0, 0, random.nextInt(4_001)))
+                .withLimit(oneOf(1 + random.nextInt(12), 1 + random.nextInt(100), 10_000))
+                .withMaxAgeSeconds(random.nextBoolean() ? null : 5 + random.nextInt(300))
+                .withWhere(oneOf(Map.of(), Map.of(), Map.of("third", "1"), Map.of("third", "2", "eleventh", "4")));
+    }
+
+    private Query strictQuery() {
+        Query query = query().withProjection(new Projection(random.nextInt(1 << Field.values().length), true));
+        if (random.nextBoolean()) {
+            query = query.withMaxAgeSeconds(1 + random.nextInt(4));
+        }
+        return random.nextBoolean()
+                ? query.withThresholds(1, query.rejectBelow()).withWaitMillis(1 + random.nextInt(4_000))
+                : query;
+    }
+
+    /**
+     * A scan cannot know what a query will read. So the query is asked once for its reads, and that answer is held to
+     * what the gateways sent. Sensors rest after a read, which lets a scan judge its next answer.
+     */
+    private Query readFor(Query query) {
+        Answer answer = cluster.search("s" + random.nextInt(3), query);
+        assertThat(answer.complete()).as("%s", query).isTrue();
+        assertRowsAreTrue(query, answer.rows());
+        return query;
+    }
+
+    private void assertRowsAreTrue(Query query, Rows rows) {
+        long lifeNanos = Math.min(5, Objects.requireNonNullElse(query.maxAgeSeconds(), 5)) * 1_000_000_000L;
+        for (int row = 0; row < rows.size(); row++) {
+            Sensor sensor = sensors.get(Integer.parseInt(rows.id(row).substring(1)));
+            String what = sensor.id() + " in " + query;
+            assertThat(isInScope(query, sensor)).as(what).isTrue();
+            if (rows.label(row) == Label.REJECTED) {
+                continue;
+            }
+            assertThat(List.of(rows.lat(row), rows.lon(row))).as(what).containsExactly(sensor.lat(), sensor.lon());
+            if (query.projection().has(Field.NAME)) {
+                assertThat(rows.name(row)).as(what).isEqualTo(sensor.name());
+            }
+            if (query.projection().has(Field.ATTRIBUTES)) {
+                assertThat(rows.attributes(row)).as(what).isEqualTo(sensor.attributes());
+            }
+            if (rows.label(row) == Label.VERIFIED_MATCH) {
+                long seq = rows.seq(row);
+                assertThat(query.range().contains(rows.value(row))).as(what).isTrue();
+                assertThat(cluster.transmissions.get(sensor.id()))
+                        .as(what)
+                        .anyMatch(sent -> sent.seq() == seq && cluster.sim.nowNanos() - sent.nanos() <= lifeNanos);
+            }
+        }
+    }
+
+    @SafeVarargs
+    private <T> T oneOf(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+
+    private boolean judge(Query query) {
+        server = "s" + random.nextInt(3);
+        Expected expected = scan(query);
+        List<Answer> pages = new ArrayList<>();
+        Query page = query;
+        do {
+            pages.add(cluster.search(server, page));
+            assertRowsAreTrue(query, pages.getLast().rows());
+            page = query.withCursor(pages.getLast().nextCursor());
+        } while (page.cursor() != null);
+        assertThat(pages).allMatch(answer -> answer.complete() && answer.rows().size() <= query.limit());
+        List<String> listed =
+                pages.stream().flatMap(answer -> ids(answer).stream()).toList();
+        if (query.mode() == Mode.RELIABLE) {
+            assertThat(listed).as("%s", query).containsExactlyInAnyOrderElementsOf(expected.ids);
+        }
+        if (!expected.equals(scan(query))) {
+            return false;
+        }
+        if (query.mode() == Mode.TOP) {
+            assertThat(listed).as("%s", query).isEqualTo(expected.ids);
+        }
+        for (Answer answer : pages) {
+            for (int row = 0; row < answer.rows().size(); row++) {
+                assertThat(answer.rows().label(row))
+                        .as("%s in %s", answer.rows().id(row), query)
+                        .isEqualTo(expected.labels.get(
+                                expected.ids.indexOf(answer.rows().id(row))));
+            }
+        }
+        assertCounts(query, pages.getFirst().counts(), expected);
+        return true;
+    }
+
+    /** Totals may give up a verified match early, and those of a whole kind may be a second old. */
+    private static void assertCounts(Query query, Counts counts, Expected expected) {
+        Counts scanned = expected.labels.stream().reduce(Counts.NONE, (sum, one) -> sum.plus(one, 1), Counts::plus);
+        assertThat(counts.inScope()).as("%s", query).isEqualTo(scanned.inScope());
+        assertThat(counts.rejected()).as("%s", query).isEqualTo(scanned.rejected());
+        assertThat(counts.verifiedMatch()).as("%s", query).isLessThanOrEqualTo(scanned.verifiedMatch());
+        assertThat(counts.predictedMatch()).as("%s", query).isGreaterThanOrEqualTo(scanned.predictedMatch());
+        assertThat(counts.unchecked()).as("%s", query).isGreaterThanOrEqualTo(scanned.unchecked());
+    }
+
+    private Expected scan(Query query) {
+        List<Known> scope = known(query).stream()
+                .filter(known -> isInScope(query, known.sensor))
+                .toList();
+        if (query.mode() == Mode.TOP) {
+            Comparator<Known> rank = Comparator.<Known>comparingDouble(
+                            known -> query.area() instanceof Area.Circle circle
+                                    ? meters(circle, known.sensor)
+                                    : -known.probability)
+                    .thenComparing(known -> known.sensor.id());
+            // A lone late match keeps its place if it is almost sure.
+            List<Known> late = scope.stream()
+                    .filter(known -> matches(query, known))
+                    .sorted(rank)
+                    .limit(query.limit())
+                    .filter(known -> tier(query, known) == 1)
+                    .toList();
+            List<Known> kept = late.size() == 1 && late.getFirst().probability >= 0.99f ? late : List.of();
+            scope = scope.stream()
+                    .filter(known -> matches(query, known) || !known.trusted)
+                    .sorted(Comparator.<Known>comparingInt(known -> kept.contains(known) ? 0 : tier(query, known))
+                            .thenComparing(rank))
+                    .limit(query.limit())
+                    .toList();
+        }
+        return new Expected(
+                scope.stream().map(known -> known.sensor.id()).toList(),
+                scope.stream().map(known -> label(query, known)).toList());
+    }
+
+    private static boolean isInScope(Query query, Sensor sensor) {
+        return contains(query.area(), sensor)
+                && sensor.attributes().entrySet().containsAll(query.where().entrySet());
+    }
+
+    private static boolean takesOnlyReadings(Query query) {
+        return query.confidence() == 1 && query.waitMillis() > 0;
+    }
+
+    /** Where only readings count, a likely match that could have been read gives way to the others. */
+    private static int tier(Query query, Known known) {
+        if (!matches(query, known)) {
+            return 2;
+        }
+        return takesOnlyReadings(query) && !known.verified && !known.spent ? 1 : 0;
+    }
+
+    private static boolean matches(Query query, Known known) {
+        float p = known.probability;
+        return known.fresh
+                ? known.verified
+                : ((p > 0.5f || p >= (float) query.confidence()) && p >= (float) query.rejectBelow());
+    }
+
+    private static Label label(Query query, Known known) {
+        return known.verified
+                ? Label.VERIFIED_MATCH
+                : known.trusted ? query.labelFor(known.probability) : Label.UNCHECKED;
+    }
+
+    /** With thresholds that any forecast passes, a sensor is unchecked only if its forecast is not trusted. */
+    private List<Known> known(Query query) {
+        Rows rows = cluster.search(
+                        server,
+                        Query.of(KIND, Area.EVERYWHERE, query.range(), Mode.RELIABLE)
+                                .withWaitMillis(0)
+                                .withThresholds(1e-9, 0)
+                                .withMaxAgeSeconds(query.maxAgeSeconds()))
+                .rows();
+        Rows any = cluster.search(
+                        server,
+                        Query.of(KIND, Area.EVERYWHERE, Range.atLeast(0), Mode.RELIABLE)
+                                .withWaitMillis(0)
+                                .withMaxAgeSeconds(query.maxAgeSeconds()))
+                .rows();
+        List<String> spent = takesOnlyReadings(query) ? spent(query) : List.of();
+        List<String> fresh = IntStream.range(0, any.size())
+                .filter(row -> any.label(row) == Label.VERIFIED_MATCH)
+                .mapToObj(any::id)
+                .toList();
+        Map<String, Integer> rowOf = new HashMap<>();
+        IntStream.range(0, rows.size()).forEach(row -> rowOf.put(rows.id(row), row));
+        return sensors.stream()
+                .map(sensor -> {
+                    int row = rowOf.get(sensor.id());
+                    Label label = rows.label(row);
+                    return new Known(
+                            sensor,
+                            rows.probability(row),
+                            fresh.contains(sensor.id()),
+                            label == Label.VERIFIED_MATCH,
+                            takesOnlyReadings(query) ? fresh.contains(sensor.id()) : label != Label.UNCHECKED,
+                            spent.contains(sensor.id()));
+                })
+                .toList();
+    }
+
+    private List<String> spent(Query query) {
+        Rows rows = cluster.search(
+                        server,
+                        Query.of(KIND, Area.EVERYWHERE, query.range(), Mode.RELIABLE)
+                                .withWaitMillis(0)
+                                .withThresholds(1, 0)
+                                .withMaxAgeSeconds(query.maxAgeSeconds()))
+                .rows();
+        return IntStream.range(0, rows.size())
+                .filter(row -> rows.label(row) == Label.UNCHECKED && rows.reason(row) == Reason.BUDGET)
+                .mapToObj(rows::id)
+                .toList();
+    }
+
+    private static boolean contains(Area area, Sensor sensor) {
+        return switch (area) {
+            case Area.Circle circle -> meters(circle, sensor) <= circle.radiusMeters();
+            case Area.Box(double west, double south, double east, double north) ->
+                south <= sensor.lat()
+                        && sensor.lat() <= north
+                        && (west <= east
+                                ? west <= sensor.lon() && sensor.lon() <= east
+                                : west <= sensor.lon() || sensor.lon() <= east);
+            case Area.Everywhere _ -> true;
+            case DrawnArea _ -> throw new AssertionError("ShapeSearchTest draws these");
+        };
+    }
+
+    private static double meters(Area.Circle circle, Sensor sensor) {
+        double north = Math.sin(Math.toRadians(sensor.lat() - circle.lat()) / 2);
+        double east = Math.sin(Math.toRadians(sensor.lon() - circle.lon()) / 2);
+        double scale = Math.cos(Math.toRadians(circle.lat())) * Math.cos(Math.toRadians(sensor.lat()));
+        return 2 * Area.EARTH_RADIUS_METERS * Math.asin(Math.sqrt(Math.min(1, north * north + scale * east * east)));
+    }
+}
