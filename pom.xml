@@ -310,6 +310,8 @@
         <module>lab/peers</module>
       </modules>
       <build>
+        <!-- A folder of its own lets the linters run beside the tests. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>
