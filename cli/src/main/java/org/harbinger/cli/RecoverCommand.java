@@ -30,7 +30,7 @@ import tools.jackson.databind.JsonNode;
         name = "recover",
         description = "Goes on without servers that are lost for good, when groups have no majority left."
                 + " Stop them first. Writes that only they held are lost, and the affected budgets count as spent."
-                + " If the map has no majority, the operator's token is replaced too."
+                + " If the metadata has no majority, the operator's token is replaced too."
                 + " Without --lost, it also ends a wait after a power cut, when `status` says so; that loses nothing.",
         footer = "  harbinger servers recover --lost s2,s3")
 final class RecoverCommand implements Callable<Integer> {
@@ -118,8 +118,8 @@ final class RecoverCommand implements Callable<Integer> {
         String token = Secrets.newOperatorToken();
         Path file = fileNumber(savedFiles().size() + 1);
         PrivateFiles.write(file, token + "\n");
-        System.out.println("The map must be forced, which replaces the operator's token. Wrote the new one to " + file
-                + ". If this is cut short, keep both tokens, and run it again.");
+        System.out.println("The metadata must be forced, which replaces the operator's token. Wrote the new one to "
+                + file + ". If this is cut short, keep both tokens, and run it again.");
         try {
             if (!run(Map.of(LOST, lost, STOPPED, oldClusterStopped, NEW_TOKEN, token))
                     .path("new_token_in_force")

@@ -66,7 +66,8 @@ final class Founder {
                     }
                     long id = idOf(replies);
                     if (roster.clusterId() != 0 && roster.clusterId() != id) {
-                        throw RetryDeadline.notYet("this server has been called by a cluster, whose map it awaits");
+                        throw RetryDeadline.notYet(
+                                "this server has been called by a cluster, whose metadata it awaits");
                     }
                     List<Entry> entries = firstEntries(id, founding, replies);
                     List<String> members = draft(entries).membersOf(Topology.METADATA_GROUP);

@@ -322,7 +322,8 @@ final class ForcedRecovery {
         return WrittenOffFiles.areBeingRead(host).thenCompose(isCopy -> {
             if (!isCopy) {
                 throw new Refusal(
-                        Refusal.Code.CONFLICT, "no replica of the map is left; create a cluster and restore a backup");
+                        Refusal.Code.CONFLICT,
+                        "no replica of the metadata is left; create a cluster and restore a backup");
             }
             // It gets no leader until it is forced, since its witnesses are silent.
             return replicas.create(Topology.METADATA_GROUP, GroupRole.MAP.descriptor(), self, Duration.ofSeconds(1))
@@ -460,7 +461,7 @@ final class ForcedRecovery {
     /** What shuts out earlier changes before the group serves anything. */
     private static ByteString firstCommand(GroupEntry group, Topology marked) {
         if (isMetadata(group)) {
-            throw new Refusal(Refusal.Code.UNAVAILABLE, "the map has lost its leader; run this again");
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "the metadata has lost its leader; run this again");
         }
         return group.hasShard()
                 ? RecoveryFinalizer.hold(marked, group, true).build().toByteString()

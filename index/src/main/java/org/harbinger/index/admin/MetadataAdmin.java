@@ -379,7 +379,7 @@ public final class MetadataAdmin implements Admin {
     private CompletableFuture<List<Long>> askToSplit(Topology topology, int count) {
         String leader = watch.leader();
         if (leader == null) {
-            throw RetryDeadline.notYet("the map has no leader");
+            throw RetryDeadline.notYet("the metadata has no leader");
         }
         SplitRequest request = SplitRequest.newBuilder()
                 .setCount(count)

@@ -28,7 +28,7 @@ record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Survey
                         .retry(this::requireLeaders)
                         .handle((_, failure) -> failure == null))
                 .thenApply(allLead -> List.of(
-                        "The map goes on. Nothing was forced, and nothing is lost.",
+                        "The metadata goes on. Nothing was forced, and nothing is lost.",
                         allLead ? "Every group has a leader." : "Some groups have no leader yet; see status."));
     }
 

@@ -27,7 +27,8 @@ public final class Entries {
             case KEY -> "key/" + entry.getKey().getName();
             case LAST_WRITE -> "write/" + entry.getLastWrite().getThing();
             case TICKETS -> "tickets";
-            case VALUE_NOT_SET -> throw new IllegalArgumentException("a map entry from a later version of Harbinger");
+            case VALUE_NOT_SET ->
+                throw new IllegalArgumentException("a metadata entry from a later version of Harbinger");
         };
     }
 

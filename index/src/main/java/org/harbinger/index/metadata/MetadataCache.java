@@ -160,7 +160,7 @@ public final class MetadataCache {
                 .thenCompose(result -> Futures.parse(ChangeResult.parser(), result)
                                 .getApplied()
                         ? refresh()
-                        : CompletableFuture.failedFuture(RetryDeadline.notYet("the map was changed meanwhile")));
+                        : CompletableFuture.failedFuture(RetryDeadline.notYet("the metadata was changed meanwhile")));
     }
 
     /** Takes changes that another copy has. They must be all of those since some version that this copy has had. */
@@ -220,7 +220,7 @@ public final class MetadataCache {
                             saving = false;
                             if (failure != null) {
                                 LOG.warn(
-                                        "Cannot save the map: {}",
+                                        "Cannot save the metadata: {}",
                                         Futures.cause(failure).toString());
                             } else if (saved.version() < topology.version()) {
                                 saveSoon();

@@ -51,7 +51,7 @@ final class MetadataFile {
         int checksum = whole.getInt();
         byte[] body = take(whole, whole.remaining());
         if (checksum != Checksum.crc32c(body)) {
-            LOG.warn("{} is damaged, so the map will be fetched again", WHOLE);
+            LOG.warn("{} is damaged, so the metadata will be fetched again", WHOLE);
             return Topology.EMPTY;
         }
         Delta.Builder all = Delta.parseFrom(body).toBuilder();
@@ -133,7 +133,7 @@ final class MetadataFile {
             try (InputStream in = disk.read(name)) {
                 return ByteBuffer.wrap(in.readAllBytes());
             } catch (IOException unreadable) {
-                LOG.warn("{} cannot be read, so the map will be fetched again: {}", name, unreadable.getMessage());
+                LOG.warn("{} cannot be read, so the metadata will be fetched again: {}", name, unreadable.getMessage());
             }
         }
         return ByteBuffer.allocate(0);

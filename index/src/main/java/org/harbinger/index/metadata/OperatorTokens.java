@@ -42,7 +42,7 @@ public final class OperatorTokens {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     NEW_TOKEN,
-                    "forcing the map replaces the operator's token, so " + NEW_TOKEN
+                    "forcing the metadata replaces the operator's token, so " + NEW_TOKEN
                             + " must hold one that this cluster has never had; `harbinger servers recover` makes one");
         }
     }

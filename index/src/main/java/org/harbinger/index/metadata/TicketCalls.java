@@ -101,6 +101,6 @@ final class TicketCalls {
     }
 
     private static CompletableFuture<IssuedTickets> noLeader() {
-        return CompletableFuture.failedFuture(RetryDeadline.notYet("the map has no leader"));
+        return CompletableFuture.failedFuture(RetryDeadline.notYet("the metadata has no leader"));
     }
 }

@@ -73,7 +73,7 @@ final class TicketIssuer {
                         _ -> {
                             Topology seen = metadata.topology();
                             if (!group.isLeading() || seen.version() == 0) {
-                                throw RetryDeadline.notYet("the map has no leader");
+                                throw RetryDeadline.notYet("the metadata has no leader");
                             }
                             return take(seen, count)
                                     .map(CompletableFuture::completedFuture)

@@ -62,7 +62,7 @@ public final class MetadataWitnesses implements Witnesses {
         }
         return metadata.refresh().thenApply(topology -> {
             if (topology.group(groupId) == null) {
-                throw RetryDeadline.notYet("the map has no group " + groupId);
+                throw RetryDeadline.notYet("the metadata has no group " + groupId);
             }
             return List.copyOf(serversOf(topology, groupId));
         });
@@ -110,7 +110,7 @@ public final class MetadataWitnesses implements Witnesses {
         GroupStatus status = replica == null ? null : replica.status();
         String waiting = status != null && status.awaitsWitnesses() ? status.waiting() : null;
         if (waiting != null && !waiting.equals(logged)) {
-            LOG.warn("The map has {}. {}", waiting, WAY_ON);
+            LOG.warn("The metadata has {}. {}", waiting, WAY_ON);
         }
         logged = waiting;
     }

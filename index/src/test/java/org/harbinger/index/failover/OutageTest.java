@@ -120,7 +120,7 @@ class OutageTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"three servers", "the map is stuck", "a full disk"})
+    @ValueSource(strings = {"three servers", "the metadata is stuck", "a full disk"})
     void shouldPromiseNoRepairThatWillNotCome(String cause) {
         TestCluster cluster =
                 new TestCluster(7, cause.equals("three servers") ? 3 : cause.equals("a full disk") ? 4 : 6);
@@ -128,7 +128,7 @@ class OutageTest {
         cluster.settle();
         List<String> metadata = cluster.node().topology().membersOf(Topology.METADATA_GROUP);
         cluster.machine(metadata.getFirst()).crash();
-        if (cause.equals("the map is stuck")) {
+        if (cause.equals("the metadata is stuck")) {
             cluster.machine(metadata.getLast()).crash();
         } else if (cause.equals("a full disk")) {
             cluster.machine(metadata.getLast()).disk().setFull(true);

@@ -325,7 +325,7 @@ class RandomDisastersTest {
         if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
             // An id was registered after the backup began, so the cluster must not say that it is whole.
             assertThat(addedSinceBackup || metadataForced)
-                    .as("an added id or a forced map, without which the backup's mark must cover the loss")
+                    .as("an added id or forced metadata, without which the backup's mark must cover the loss")
                     .isTrue();
             assertThat(missing.toString()).contains("Sensors may still be missing");
             compare();

@@ -72,7 +72,7 @@ class WrittenOffFilesTest {
         List<String> others = startAlone(lost.getFirst());
 
         assertThat(cluster.refusal(cluster.admin().forceRecovery(others)))
-                .hasMessageContaining("no replica of the map");
+                .hasMessageContaining("no replica of the metadata");
     }
 
     private void stopAll() {

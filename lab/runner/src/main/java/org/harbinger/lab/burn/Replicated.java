@@ -29,7 +29,7 @@ record Replicated(SortedMap<String, Message> pieces) {
         InputStream in = new ByteArrayInputStream(snapshot);
         try {
             switch (role) {
-                case MAP -> state.pieces.put("the map", Delta.parseFrom(in));
+                case MAP -> state.pieces.put("the metadata", Delta.parseFrom(in));
                 case DIRECTORY -> state.readDirectory(in);
                 case SHARD -> state.readShard(in);
             }

@@ -167,7 +167,7 @@ final class Labels {
         long leastAgeMillis =
                 page.askedMillis() - Math.max(historyEndMillis, word == null ? Long.MIN_VALUE : word.timeMillis());
         if (hasAge(rows, row) && ageMillis(rows, row) < leastAgeMillis - SLACK_MILLIS) {
-            return "though its last word is " + leastAgeMillis + " ms old";
+            return "though its last observation is " + leastAgeMillis + " ms old";
         }
         if (own != null
                 && own.seq() == rows.seq(row)
@@ -189,7 +189,7 @@ final class Labels {
             return null;
         }
         if (leastAgeMillis > limitMillis(query) + SLACK_MILLIS) {
-            return "though its last word is " + leastAgeMillis + " ms old, and past max_age_s";
+            return "though its last observation is " + leastAgeMillis + " ms old, and past max_age_s";
         }
         return !rows.hasReading(row) && newest != null && defiesShown(query, page, rows.probability(row), newest)
                 ? "against a reading of " + newest.value() + " at " + newest.timeMillis()

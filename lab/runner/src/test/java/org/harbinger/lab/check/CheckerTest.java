@@ -396,7 +396,7 @@ class CheckerTest {
         @Test
         void catchesAnAgeThatIsTooYoung() {
             answerAfter(100, ONE, SEVEN.aged(90));
-            assertLie("its last word is 100000 ms old");
+            assertLie("its last observation is 100000 ms old");
         }
 
         @Test
@@ -407,14 +407,14 @@ class CheckerTest {
             answerAfter(200, ONE, showing(0, 2, 8).aged(0));
             assertKept();
             answerAfter(200, ONE, SEVEN.aged(150));
-            assertLie("its last word is 200000 ms old");
+            assertLie("its last observation is 200000 ms old");
         }
 
         @Test
         void catchesAnOldReadingUnderTheAgeOfALaterOne() {
             read(READ + 50_000, 2, 8);
             answerAfter(100, ONE, SEVEN.aged(50));
-            assertLie("its last word is 100000 ms old");
+            assertLie("its last observation is 100000 ms old");
         }
 
         @Test
