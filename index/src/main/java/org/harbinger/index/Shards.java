@@ -22,6 +22,7 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.probe.Probers;
 import org.harbinger.index.search.Coordinator;
+import org.harbinger.index.search.IncrementalSearch;
 import org.harbinger.index.search.QueryRelay;
 import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.index.shard.ShardContext;
@@ -39,6 +40,7 @@ public final class Shards {
     private final ContactTotals contactTotals;
     private final QualitySurvey quality;
     private final QueryRelay relay;
+    private final IncrementalSearch incremental;
     private final ShardContext context;
 
     public Shards(Host host, Rpc rpc, Replicas replicas, Supplier<Topology> topology, Surveys surveys) {
@@ -48,7 +50,9 @@ public final class Shards {
         this.audit = new ContactAudit(host, clock, rpc, topology);
         this.contactTotals = new ContactTotals(audit, clock, rpc, surveys);
         this.quality = new QualitySurvey(this::qualityOfLed, clock, rpc, surveys);
-        this.relay = new QueryRelay(host, clock, rpc, new Coordinator(host, clock, rpc, replicas, topology), topology);
+        Coordinator coordinator = new Coordinator(host, clock, rpc, replicas, topology);
+        this.incremental = new IncrementalSearch(coordinator);
+        this.relay = new QueryRelay(host, clock, rpc, coordinator, topology);
         BooleanSupplier shortOfHeap = () -> HeapBudget.isShort(HeapBudget.share(replicas.groups(), host.heapBytes()));
         this.context = new ShardContext(host, clock, rpc, replicas, topology, probers, audit, shortOfHeap);
     }
@@ -64,6 +68,10 @@ public final class Shards {
 
     public FairQueue queueOf(Loop loop) {
         return relay.queueOf(loop);
+    }
+
+    IncrementalSearch incremental() {
+        return incremental;
     }
 
     /** What is wrong in the field, by each shard that this server leads. */

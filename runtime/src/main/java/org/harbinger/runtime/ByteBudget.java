@@ -16,6 +16,8 @@ public final class ByteBudget {
         NEWCOMER(1),
         /** Of those who have shown no right to anything. */
         STRANGER(2),
+        /** Of what stays for as long as a watch does. It leaves room for the requests that keep the watches up to date. */
+        STANDING(3),
         LARGE(4),
         /** More than that, so that a caller's large requests do not crowd out its small ones. */
         SMALL(5),

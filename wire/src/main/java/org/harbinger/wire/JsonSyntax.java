@@ -3,9 +3,11 @@ package org.harbinger.wire;
 import static org.harbinger.wire.JsonText.ascii;
 import static org.harbinger.wire.JsonText.character;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
@@ -76,22 +78,11 @@ final class JsonSyntax implements AnswerSyntax {
 
     @Override
     public void close(Bytes out, Answer answer, OptionalLong countedForMillis) {
-        Counts counts = answer.counts();
-        String missing = answer.missing().isEmpty()
-                ? ""
-                : answer.missing().stream()
-                        .map(box -> "[" + box.west() + "," + box.south() + "," + box.east() + "," + box.north() + "]")
-                        .collect(Collectors.joining(","));
-        byte[] summary = ascii("],\"counts\":{\"in_scope\":" + counts.inScope()
-                + ",\"verified_match\":" + counts.verifiedMatch()
-                + ",\"predicted_match\":" + counts.predictedMatch()
-                + ",\"unchecked\":" + counts.unchecked()
-                + ",\"rejected\":" + counts.rejected()
-                + "}" + pageRows(answer)
+        byte[] summary = ascii("],\"counts\":" + counts(answer.counts()) + pageRows(answer)
                 + (countedForMillis.isPresent() ? ",\"counted_for_ms\":" + countedForMillis.getAsLong() : "")
                 + ",\"complete\":" + answer.complete()
-                + ",\"missing\":[" + missing
-                + "],\"next\":" + next(answer)
+                + ",\"missing\":" + boxes(answer.missing())
+                + ",\"next\":" + next(answer)
                 + ",\"expected_matches\":");
         out.reserve(summary.length + 192);
         byte[] text = out.array();
@@ -105,6 +96,22 @@ final class JsonSyntax implements AnswerSyntax {
         }
         at = JsonText.time(text, SENT_AT.write(text, at), answer.sentAtMillis());
         out.resize(character(text, character(text, at, '}'), '\n'));
+    }
+
+    static String counts(Counts counts) {
+        return "{\"in_scope\":" + counts.inScope()
+                + ",\"verified_match\":" + counts.verifiedMatch()
+                + ",\"predicted_match\":" + counts.predictedMatch()
+                + ",\"unchecked\":" + counts.unchecked()
+                + ",\"rejected\":" + counts.rejected() + "}";
+    }
+
+    static String boxes(List<Area.Box> boxes) {
+        return boxes.isEmpty()
+                ? "[]"
+                : boxes.stream()
+                        .map(box -> "[" + box.west() + "," + box.south() + "," + box.east() + "," + box.north() + "]")
+                        .collect(Collectors.joining(",", "[", "]"));
     }
 
     /** The counts are those of all pages, so a reader could not tell from them that a page had lost rows. */

@@ -50,6 +50,10 @@ final class Verification {
         this.table = table;
     }
 
+    static int leastPeriodSeconds(int sensors) {
+        return (int) Math.ceil(Math.min(sensors * REPEAT_REFILL_MILLIS, SENSOR_REFILL_MILLIS) / 1000);
+    }
+
     /** Charges a read to the app that is asking. Returns null if it could pay, and otherwise why not. */
     @Nullable
     Reason pay(int slot, long wallMillis, Reads reads) {

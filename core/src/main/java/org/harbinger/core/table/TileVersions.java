@@ -21,7 +21,11 @@ public final class TileVersions {
     private volatile long[] versions = {};
     private volatile long writes;
 
-    TileVersions() {}
+    private final RecentWrites recent;
+
+    TileVersions(RecentWrites recent) {
+        this.recent = recent;
+    }
 
     public static int tileOf(int slot) {
         return slot >> RowTile.SHARED_BITS;
@@ -40,6 +44,7 @@ public final class TileVersions {
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer.
     public void endWrite(int slot) {
         CELL.setRelease(versions, tileOf(slot), ++writes);
+        recent.note(slot);
     }
 
     /** How many writes have ended. Whoever has read this number sees them all. */

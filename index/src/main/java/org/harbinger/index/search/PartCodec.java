@@ -34,6 +34,7 @@ final class PartCodec {
                 .setAsker(request.asker())
                 .setMetadataVersion(request.metadataVersion())
                 .setFieldBits(request.query().projection().fieldBits())
+                .setSinceEntry(request.sinceEntry())
                 .addAllOnlyIds(request.onlyIds());
         return (request.after() == null ? ask : ask.setAfter(request.after())).build();
     }
@@ -52,7 +53,8 @@ final class PartCodec {
                 ask.getApp(),
                 ask.getAsker(),
                 ask.getMetadataVersion(),
-                ask.getOnlyIdsList());
+                ask.getOnlyIdsList(),
+                ask.getSinceEntry());
     }
 
     static QuerySpec encode(Query query) {
@@ -103,19 +105,20 @@ final class PartCodec {
     }
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */
-    static PartReply encode(ShardPart part, long nowNanos) {
+    static PartReply encode(ShardPart part, RowCodec.Rejected rejected, long nowNanos) {
         return PartReply.newBuilder()
                 .setStanding(part.standing().ordinal())
                 .setFromCell(part.fromCell())
                 .setToCell(part.toCell())
                 .setChange(part.change())
                 .setTotals(totals(part.counts(), part.expectedMatches()))
-                .setRows(RowCodec.encode(part.rows(), RowCodec.Rejected.PLACED, nowNanos))
+                .setRows(RowCodec.encode(part.rows(), rejected, nowNanos))
                 .setRowsLeft(part.rowsLeft())
                 .addAllMovers(part.movers())
                 .addAllSuccessors(part.successors())
                 .setWants(part.wants())
                 .setLeader(part.leader())
+                .setEntry(part.entry())
                 .build();
     }
 
@@ -133,7 +136,8 @@ final class PartCodec {
                 reply.getMoversList(),
                 reply.getSuccessorsList(),
                 reply.getWants(),
-                reply.getLeader());
+                reply.getLeader(),
+                reply.getEntry());
     }
 
     static Totals totals(Counts counts, double expectedMatches) {

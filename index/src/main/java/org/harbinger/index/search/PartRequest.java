@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param asker the query's number in {@link RecentRefusals}
  * @param metadataVersion that of the metadata that the query goes by
  * @param onlyIds unless empty, the scope is cut down to these
+ * @param sinceEntry for a watch, the entry of the log after which a sensor must have been written to, or {@link #WHOLE_WATCH}.
+ *     Otherwise {@link #NO_WATCH}.
  */
 record PartRequest(
         Query query,
@@ -32,8 +34,14 @@ record PartRequest(
         String app,
         int asker,
         long metadataVersion,
-        List<String> onlyIds) {
+        List<String> onlyIds,
+        long sinceEntry) {
     static final int NOW = -1;
+
+    static final long NO_WATCH = 0;
+
+    /** A watch wants every sensor in scope. */
+    static final long WHOLE_WATCH = -1;
 
     PartRequest withoutWait() {
         return new PartRequest(
@@ -49,9 +57,11 @@ record PartRequest(
                 app,
                 asker,
                 metadataVersion,
-                onlyIds);
+                onlyIds,
+                sinceEntry);
     }
 
+    /** The other group's log has numbers of its own, so a watch gets all of its sensors. */
     PartRequest forRange(long otherGroup, long from, long to) {
         return new PartRequest(
                 query,
@@ -66,6 +76,7 @@ record PartRequest(
                 app,
                 asker,
                 metadataVersion,
-                onlyIds);
+                onlyIds,
+                sinceEntry == NO_WATCH ? NO_WATCH : WHOLE_WATCH);
     }
 }

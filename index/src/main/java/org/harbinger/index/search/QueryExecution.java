@@ -6,6 +6,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
@@ -64,6 +65,9 @@ final class QueryExecution implements FairQueue.Step {
     private Topology metadata;
 
     private boolean waitIsOver;
+
+    /** For a watch, gives each range's {@link PartRequest#sinceEntry}. */
+    private @Nullable ToLongFunction<ShardRange> sinceEntry;
     /** When the last look for totals began. */
     private long countedNanos;
     /** Of the rows of this look, and of the reads that it wants or was refused. */
@@ -92,6 +96,11 @@ final class QueryExecution implements FairQueue.Step {
         this.waitIsOver = query.waitMillis() == 0;
         this.deadlineNanos = nowNanos() + query.waitMillis() * 1_000_000L;
         this.dueNanos = deadlineNanos - lateNanos;
+    }
+
+    /** Makes this a watch's query, which does not count as demand. */
+    void watchSince(ToLongFunction<ShardRange> entries) {
+        sinceEntry = entries;
     }
 
     CompletableFuture<Answer> outcome() {
@@ -227,11 +236,12 @@ final class QueryExecution implements FairQueue.Step {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                waits != null && waits.hasCountedDemand(range.fromCell()) ? 0 : share,
+                sinceEntry != null || (waits != null && waits.hasCountedDemand(range.fromCell())) ? 0 : share,
                 app,
                 waits == null ? RecentRefusals.NO_ASKER : waits.asker(),
                 metadata.version(),
-                List.of());
+                List.of(),
+                sinceEntry == null ? PartRequest.NO_WATCH : sinceEntry.applyAsLong(range));
         round.ask(query, rowLimit, () -> coordinator.fetcher().fetch(request.get(), range.members(), round));
     }
 
@@ -259,7 +269,8 @@ final class QueryExecution implements FairQueue.Step {
                 app,
                 RecentRefusals.NO_ASKER,
                 metadata.version(),
-                ids);
+                ids,
+                PartRequest.NO_WATCH);
         coordinator.fetcher().fetch(request, range.members(), round);
     }
 

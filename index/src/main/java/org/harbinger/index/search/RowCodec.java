@@ -18,6 +18,8 @@ import org.harbinger.api.ValueEstimate;
 final class RowCodec {
     /** What is needed of a rejected row. */
     enum Rejected {
+        /** All that a candidate has, since a watch compares its reading and its age. */
+        WHOLE,
         /** Its place too, since rows will be merged or put in order, or the app asked for it. */
         PLACED,
         /** Its id and probability, as apps get it. */
@@ -35,6 +37,9 @@ final class RowCodec {
     private static final int TEXTS = 1 << 4;
     private static final int ESTIMATE = 1 << 5;
 
+    /** It is rejected, and yet has all that a candidate has. */
+    private static final int WHOLE = 1 << 6;
+
     private static final int MOST_FIXED_BYTES = 2 + 4 + 3 * 8 + 1 + 4 + 3 * 8 + 8 + 2 * 2;
 
     private RowCodec() {}
@@ -48,7 +53,7 @@ final class RowCodec {
                 ByteBuffer.allocate(bytes).order(ByteOrder.LITTLE_ENDIAN).position(Integer.BYTES);
         int written = 0;
         for (int row = 0; row < rows.size(); row++) {
-            if (rows.label(row) != Label.REJECTED) {
+            if (rows.label(row) != Label.REJECTED || rejected == Rejected.WHOLE) {
                 putCandidate(out, rows, row, fromNanos);
                 written++;
             } else if (rejected != Rejected.LEFT_OUT) {
@@ -80,7 +85,7 @@ final class RowCodec {
 
     private static void putCandidate(ByteBuffer out, Rows rows, int row, long fromNanos) {
         int parts = PLACE | (rows.hasReading(row) ? READING : 0) | (textBytes(rows, row) > 0 ? TEXTS : 0);
-        putStart(out, rows, row, parts);
+        putStart(out, rows, row, parts | (rows.label(row) == Label.REJECTED ? WHOLE : 0));
         out.put((byte) rows.reason(row).ordinal()).putInt(rows.ageSeconds(row));
         if ((parts & READING) != 0) {
             out.putDouble(rows.value(row)).putLong(rows.seq(row)).putLong(rows.takenAtMillis(row));
@@ -114,7 +119,7 @@ final class RowCodec {
             if ((parts & ESTIMATE) != 0) {
                 rows.setEstimate(row, new ValueEstimate(in.getDouble(), in.getDouble(), in.getDouble()));
             }
-            if (label != Label.REJECTED) {
+            if (label != Label.REJECTED || (parts & WHOLE) != 0) {
                 getCandidate(in, parts, rows, row, fromNanos);
             }
         }

@@ -16,6 +16,7 @@ import org.harbinger.index.shard.wire.Successor;
  * @param successors who has the rest of the range that was asked for
  * @param wants the reads that the query should wait for; if there are any, its demand has not been counted
  * @param leader whom to ask for them, or empty
+ * @param entry the last entry of the log that it shows in full, or 0 if that is unknown
  */
 record ShardPart(
         Standing standing,
@@ -29,7 +30,8 @@ record ShardPart(
         List<Mover> movers,
         List<Successor> successors,
         AskReads wants,
-        String leader) {
+        String leader,
+        long entry) {
 
     /** How far a part can be trusted. The order is part of the wire format. */
     enum Standing {
@@ -39,7 +41,7 @@ record ShardPart(
         UNCONFIRMED,
         /** No replica answered. */
         MISSING,
-        /** The shard no longer remembers the change that a cursor asked for. */
+        /** The shard no longer remembers the change that a cursor asked for, or cannot tell a watch all that has changed. */
         EXPIRED
     }
 
@@ -56,7 +58,8 @@ record ShardPart(
                 List.of(),
                 List.of(),
                 AskReads.getDefaultInstance(),
-                "");
+                "",
+                0);
     }
 
     /** With other rows, which may be those of other parts. Over all of them, as many are listed or left as before. */
@@ -74,7 +77,8 @@ record ShardPart(
                 movers,
                 successors,
                 wants,
-                leader);
+                leader,
+                entry);
     }
 
     ShardPart unconfirmed() {
@@ -90,7 +94,8 @@ record ShardPart(
                 movers,
                 successors,
                 wants,
-                leader);
+                leader,
+                entry);
     }
 
     boolean wantsReads() {

@@ -22,8 +22,8 @@ class PartCodecTest {
     @Test
     void aRequestKeepsItsAppOnTheWayToAnotherServer() {
         Query query = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
-        PartRequest request =
-                new PartRequest(query, 3, 0, 9, 10, PartRequest.NOW, null, 50, 1, "cycle-app", 9, 7, List.of());
+        PartRequest request = new PartRequest(
+                query, 3, 0, 9, 10, PartRequest.NOW, null, 50, 1, "cycle-app", 9, 7, List.of(), PartRequest.NO_WATCH);
 
         PartRequest sent = request.withoutWait().forRange(4, 0, 5);
 

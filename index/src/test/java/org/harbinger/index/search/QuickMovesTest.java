@@ -122,7 +122,8 @@ class QuickMovesTest {
                 ApiKey.ANONYMOUS,
                 RecentRefusals.NO_ASKER,
                 0,
-                List.of());
+                List.of(),
+                PartRequest.NO_WATCH);
         return Objects.requireNonNull(
                 new PartMaker(request, contents, null, stalling, new RecentRefusals(real)).step(""));
     }

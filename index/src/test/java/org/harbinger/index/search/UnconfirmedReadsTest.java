@@ -110,7 +110,8 @@ class UnconfirmedReadsTest {
                 "app",
                 RecentRefusals.NO_ASKER,
                 1,
-                List.of());
+                List.of(),
+                PartRequest.NO_WATCH);
         CompletableFuture<ShardPart> part = local.read(request, queue.admit("app", false));
         var _ = part.thenRun(() -> answered++);
         return new WeakReference<>(part);

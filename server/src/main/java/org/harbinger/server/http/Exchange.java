@@ -65,6 +65,11 @@ abstract class Exchange {
     /** Whether its caller has run short of memory since then. */
     private boolean lacking;
 
+    /** Null unless the reply is a stream. */
+    private @Nullable StreamContent stream;
+
+    private boolean awaitingStream;
+    private boolean headOnly;
     private boolean handling;
     private boolean replied;
     private boolean finished;
@@ -99,6 +104,7 @@ abstract class Exchange {
             return null;
         }
         try {
+            headOnly = method.equals(HttpMethod.HEAD);
             Url url = Url.parse(target);
             Router.Match match = front.router().match(url);
             route = match.routeFor(method);
@@ -253,16 +259,19 @@ abstract class Exchange {
         turn.handlingEnded();
         if (finished) {
             charge.close();
-        } else {
-            reply(reply);
         }
+        reply(reply);
     }
 
     /** Does nothing after the first reply, or once the client has left. */
     final void reply(Reply made) {
         if (replied || finished) {
+            if (made.content() instanceof StreamContent unwanted) {
+                unwanted.close();
+            }
             return;
         }
+        stream = made.content() instanceof StreamContent endless ? endless : null;
         replied = true;
         body = NO_BODY;
         request = null;
@@ -273,7 +282,10 @@ abstract class Exchange {
             if (route != null && route.access() == Route.Access.APP) {
                 Cors.allowAnyOrigin(reply);
             }
-            transmit(reply.status(), reply.headers(), reply.content());
+            transmit(
+                    reply.status(),
+                    reply.headers(),
+                    headOnly && stream != null ? Content.of(NO_BODY) : reply.content());
         } catch (RuntimeException e) {
             broke(e);
         }
@@ -308,9 +320,40 @@ abstract class Exchange {
         lacking = false;
     }
 
+    /**
+     * If the reply is a stream that has no piece yet, this returns true, and has {@code then} run once there is one. The time
+     * in between is not the client's to answer for.
+     */
+    final boolean awaitsStream(Runnable then) {
+        if (stream == null) {
+            return false;
+        }
+        restartClientsTurn();
+        awaitingStream = !stream.hasPiece();
+        if (awaitingStream) {
+            stream.onPiece(() -> {
+                awaitingStream = false;
+                restartClientsTurn();
+                try {
+                    then.run();
+                } catch (RuntimeException e) {
+                    broke(e);
+                }
+            });
+        }
+        return awaitingStream;
+    }
+
+    private void restartClientsTurn() {
+        progressed();
+        clientsTurnFromNanos = progressedNanos;
+        turn.progressed(progressedNanos);
+    }
+
     final boolean isOverdue(long nowNanos) {
         lacking |= charge.callerRanShort() && !isOperators();
         return !handling
+                && !awaitingStream
                 && (nowNanos - clientsTurnFromNanos >= ConnectionLimiter.CLIENT_TIMEOUT_NANOS
                         || (lacking && nowNanos - progressedNanos >= SHORT_TIMEOUT_NANOS));
     }
@@ -336,6 +379,9 @@ abstract class Exchange {
         }
         if (!handling) {
             charge.close();
+        }
+        if (stream != null) {
+            stream.close();
         }
         Request left = request;
         request = null;

@@ -219,7 +219,7 @@ final class Http2Replies {
                             whenSent.run();
                         } else if (done.isSuccess() && exchange.takesTurns()) {
                             exchange.inTurn(this::goOn);
-                        } else if (done.isSuccess()) {
+                        } else if (done.isSuccess() && !exchange.awaitsStream(this::goOn)) {
                             // Unlike a plain task, a timer lets the loop read its sockets first.
                             loop.schedule(0, this::await);
                         }

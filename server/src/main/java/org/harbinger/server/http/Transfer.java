@@ -80,7 +80,11 @@ final class Transfer implements HttpLane.Blocked {
         if (content.isDone() && (!taken || isSlow())) {
             content.expiresNanos().ifPresent(this::watchExpiry);
         }
-        if (written.isSuccess() && !content.isDone() && lane.isCrowded() && !exchange.takesTurns()) {
+        if (written.isSuccess()
+                && !content.isDone()
+                && lane.isCrowded()
+                && !exchange.takesTurns()
+                && !(content instanceof StreamContent)) {
             writeNext();
             return;
         }
@@ -119,7 +123,7 @@ final class Transfer implements HttpLane.Blocked {
             whenSent.run();
         } else if (exchange.takesTurns()) {
             exchange.inTurn(this::writeNext);
-        } else {
+        } else if (!exchange.awaitsStream(this::writeNext)) {
             // Unlike a plain task, a scheduled one lets the loop read its sockets first.
             lane.yielded();
             context.executor()

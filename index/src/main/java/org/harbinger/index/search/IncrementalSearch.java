@@ -1,0 +1,162 @@
+package org.harbinger.index.search;
+
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.core.table.RecentWrites;
+import org.harbinger.index.calls.Futures;
+import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.runtime.FairQueue;
+import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a reliable search for a watch, and fetches only the sensors that have been written to since the last time. It goes
+ * through the same stages as any search, so each part comes from a replica that has proved that it is current. Thread-safe.
+ */
+public final class IncrementalSearch {
+    /** How far a search has followed the log of each of its shards. */
+    public static final class Bookmark {
+        private final Topology topology;
+        private final List<ShardRange> ranges;
+        private final long[] entries;
+
+        private Bookmark(Topology topology, List<ShardRange> ranges, long[] entries) {
+            this.topology = topology;
+            this.ranges = ranges;
+            this.entries = entries;
+        }
+    }
+
+    /**
+     * What a search found.
+     *
+     * @param answer it has no pages. If its counts exceed the limit on rows, some rows are left out.
+     * @param isWhole whether it has the whole scope. Otherwise it has the sensors that were written to, and no sensor has
+     *     entered or left the scope.
+     * @param bookmark null if the next search has to fetch the whole scope
+     */
+    public record Result(
+            Answer answer, boolean isWhole, @Nullable Bookmark bookmark) {}
+
+    private final Coordinator coordinator;
+
+    public IncrementalSearch(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    /**
+     * Call it on {@code loop}, where it also completes, or fails with a refusal. It neither waits for sensors nor counts as demand.
+     *
+     * @param since from the last result for the same query, or null for the whole scope
+     */
+    public CompletableFuture<Result> search(
+            Query query, int mostRows, @Nullable Bookmark since, String app, Loop loop) {
+        return Futures.attempt(() -> {
+            Topology topology = coordinator.topologyFor(query);
+            TimedQuery timed =
+                    TimedQuery.of(query.waitMillis() == 0 ? query : query.withWaitMillis(0), coordinator.clock());
+            // In the line for large jobs, an app's watches take turns with its searches, and neither waits behind the
+            // other.
+            FairQueue queue = coordinator.queueOf(loop);
+            FairQueue.Job job = queue.admit(app, true, true);
+            if (job == null) {
+                throw Refusal.overloaded();
+            }
+            QueryExecution execution = new QueryExecution(coordinator, timed, app, topology, queue, job, 0);
+            Attempt attempt = new Attempt(timed.query(), mostRows, topology, execution);
+            execution.resume(_ -> attempt.start(since), attempt);
+            return execution.outcome().thenApply(answer -> new Result(answer, attempt.isWhole, attempt.bookmark));
+        });
+    }
+
+    private final class Attempt {
+        private final Query query;
+        private final int mostRows;
+        private final Topology topology;
+        private final QueryExecution execution;
+        private List<ShardRange> ranges = List.of();
+        private List<Area.Box> closed = List.of();
+        private boolean isWhole;
+        private @Nullable Bookmark bookmark;
+
+        Attempt(Query query, int mostRows, Topology topology, QueryExecution execution) {
+            this.query = query;
+            this.mostRows = mostRows;
+            this.topology = topology;
+            this.execution = execution;
+        }
+
+        void start(@Nullable Bookmark since) {
+            // A forced recovery begins a new epoch, in which logs may use their numbers again.
+            Bookmark usable = since != null && since.topology.epoch() == topology.epoch() ? since : null;
+            ranges = usable != null && usable.topology.version() == topology.version()
+                    ? usable.ranges
+                    : Coordinator.rangesOf(query, topology);
+            closed = new ClosedParts(topology).missingFrom(query.kind(), query.area());
+            if (usable != null && usable.ranges.equals(ranges) && closed.isEmpty()) {
+                fetchWritten(usable);
+            } else {
+                fetchWhole();
+            }
+        }
+
+        private void fetchWritten(Bookmark since) {
+            execution.watchSince(range -> since.entries[ranges.indexOf(range)]);
+            Round round = new Round(execution, all -> {
+                Parts parts = new Parts(all);
+                bookmark = parts.complete() ? bookmarkOf(all) : null;
+                if (bookmark == null) {
+                    fetchWhole();
+                } else {
+                    execution.finish(coordinator.answer(parts.counts(), 0, parts.takeRows(), true, List.of(), null));
+                }
+            });
+            execution.fetchAll(round, query, ranges, mostRows, 0);
+        }
+
+        private void fetchWhole() {
+            isWhole = true;
+            execution.watchSince(_ -> PartRequest.WHOLE_WATCH);
+            ScopeSnapshot.take(execution, query, topology, ranges, mostRows, scope -> {
+                // While two shards hold a sensor that is moving, a write to either copy could pass for one to the
+                // other.
+                bookmark = scope.complete() && scope.repeats().isEmpty() && closed.isEmpty()
+                        ? bookmarkOf(scope.parts().all())
+                        : null;
+                Rows rows = Listing.withoutRepeats(
+                        scope.parts().takeRows(), scope.repeats(), new TreeSet<>(scope.staleCopies()));
+                Answer found = coordinator.answer(
+                        scope.counts(),
+                        scope.expectedMatches(),
+                        rows,
+                        scope.complete(),
+                        scope.missing(query.area()),
+                        null);
+                execution.finish(closed.isEmpty() ? found : Coordinator.lacking(found, closed, query));
+            });
+        }
+
+        /** Null if a shard has split, or has only just been built and so cannot name an entry. */
+        private @Nullable Bookmark bookmarkOf(List<ShardPart> parts) {
+            if (parts.size() != ranges.size()) {
+                return null;
+            }
+            long[] entries = new long[parts.size()];
+            for (int i = 0; i < entries.length; i++) {
+                entries[i] = parts.get(i).entry();
+                if (entries[i] == RecentWrites.NO_ENTRY) {
+                    return null;
+                }
+            }
+            return new Bookmark(topology, ranges, entries);
+        }
+    }
+}
