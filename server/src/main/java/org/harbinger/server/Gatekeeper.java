@@ -24,11 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class Gatekeeper implements HttpFront.Guard {
     private static final String API_KEY = "X-Api-Key";
     private static final String BEARER = "Bearer ";
+    /** A cold server answers this many well, so apps with little traffic need not wait for its warm-up. */
+    private static final double WARMING_UP_REQUESTS_PER_SECOND = 20;
 
     private final IndexNode node;
     private final StandInToken standIn;
     private final Origins origins;
     private final Quota anonymous = new Quota(System.nanoTime());
+    private final Quota whileWarmingUp = new Quota(System.nanoTime());
     /** By the name of a key that exists or once did, so only the operator can make it grow. */
     private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
 
@@ -61,6 +64,9 @@ final class Gatekeeper implements HttpFront.Guard {
         }
         if (access == Route.Access.PUSHER) {
             return pushKey(metadata, secret).name();
+        }
+        if (node.isWarmingUp() && !whileWarmingUp.tryTake(WARMING_UP_REQUESTS_PER_SECOND, System.nanoTime())) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is warming up; try another, or again in a second");
         }
         if (secret == null && !origins.admit(headers, metadata.servers())) {
             throw unauthorized(

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
@@ -100,6 +101,25 @@ class GatekeeperTest {
         await(node.revocations().awaitSaved());
         assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(401);
         assertThat(withToken(OPERATOR, "second")).isEqualTo(200);
+    }
+
+    @Test
+    void shouldSendAllButAFewSearchesElsewhereWhileItWarmsUp(@TempDir Path credentials) throws IOException {
+        ClusterFolder.create(credentials);
+        machines.getFirst().losePower();
+        CompletableFuture<Void> warmUp = new CompletableFuture<>();
+        IndexNode cold = IndexNode.start(
+                machines.getFirst().boot(), new NodeConfig("s0", "s0:1", "", "", SEEDS), usual -> usual, warmUp);
+        gatekeeper = new Gatekeeper(cold, StandInToken.load(credentials), Origins.NONE);
+        sim.runFor(Duration.ofSeconds(10));
+
+        assertThat(Stream.generate(() -> withKey("secret")).limit(500).toList())
+                .startsWith(200)
+                .containsOnly(200, 503);
+        assertThat(withToken(OPERATOR, "first")).isEqualTo(200);
+
+        warmUp.complete(null);
+        assertThat(Stream.generate(() -> withKey("secret")).limit(500)).containsOnly(200);
     }
 
     private static IndexNode start(Machine machine) {

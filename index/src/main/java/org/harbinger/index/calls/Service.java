@@ -30,7 +30,7 @@ public enum Service {
     /** A shard's leader tells the shards around it that its sensors have moved together. */
     SHIFT_ALERT(51),
     CONTACT_AUDIT(19),
-    /** A server asks whether another that has been quiet is still there. */
+    /** A server asks whether another that has been quiet is still there. The reply is empty unless that one is warming up. */
     PING(40),
     /** A server hands a whole query to one that holds its sensors. */
     QUERY(41),

@@ -28,7 +28,6 @@ final class PeerLinks {
     PeerLinks(Rpc rpc, Clock clock) {
         this.rpc = rpc;
         this.clock = clock;
-        rpc.register(Service.PING.number(), (_, nothing) -> CompletableFuture.completedFuture(nothing));
     }
 
     Rpc rpc() {
@@ -86,11 +85,13 @@ final class PeerLinks {
             CompletableFuture<ByteString> pong =
                     rpc.call(server, Service.PING.number(), ByteString.EMPTY, PING_TIMEOUT);
             pong.whenCompleteAsync(
-                    (_, failure) -> {
+                    (reply, failure) -> {
+                        // A server that is warming up says so, and counts as down until it has finished.
+                        boolean serves = failure == null && reply.isEmpty();
                         if (!pong.isCancelled()) {
-                            pingEnded(failure == null);
+                            pingEnded(serves);
                         }
-                        if (failure == null) {
+                        if (serves) {
                             heard();
                         }
                     },

@@ -68,7 +68,7 @@ public final class ClusterRoutes {
     }
 
     public static boolean isReady(IndexNode node) {
-        return node.ready().state() == Future.State.SUCCESS;
+        return node.ready().state() == Future.State.SUCCESS && !node.isWarmingUp();
     }
 
     private static CompletableFuture<Reply> ok() {
@@ -76,6 +76,9 @@ public final class ClusterRoutes {
     }
 
     private CompletableFuture<Reply> readiness(Request request) {
+        if (node.isWarmingUp()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is warming up");
+        }
         if (!isReady(node)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
         }
