@@ -11,7 +11,7 @@ import java.time.Instant;
 public record LaterTime(boolean isRelative, long millis) {
     public static final long LONGEST_LEAD_MILLIS = 3_600_000;
     /** An app's clock may be this far from the servers'. */
-    private static final long SKEW_MILLIS = 5_000;
+    public static final long SKEW_MILLIS = 5_000;
 
     public LaterTime {
         Refusal.require(

@@ -19,6 +19,7 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.ogc.OgcRoutes;
 import org.harbinger.server.routes.AccessRoutes;
 import org.harbinger.server.routes.CatalogRoutes;
 import org.harbinger.server.routes.ClusterRoutes;
@@ -83,6 +84,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(QualityRoute.of(node));
         routes.add(UsageRoute.of(node));
         routes.add(UpgradeRoute.of(node));
+        routes.addAll(new OgcRoutes(node).routes());
         routes.add(metrics.route());
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
@@ -106,11 +108,11 @@ public final class ApiServer implements AutoCloseable {
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);
         metrics.gauge(
                 "map.version",
-                "The version of this server's map",
+                "The version of this server's metadata",
                 () -> node.topology().version());
         metrics.gauge(
                 "servers.down",
-                "Servers that the map counts as dead",
+                "Servers that the metadata counts as dead",
                 () -> node.topology().servers().stream().filter(Server::down).count());
     }
 
@@ -120,7 +122,7 @@ public final class ApiServer implements AutoCloseable {
         return front.listen(address, tls);
     }
 
-    /** A stored metadata may hold keys and a token that have been revoked since. It has to do only if the real one is down. */
+    /** Stored metadata may hold keys and a token that have been revoked since, so it is used only if its group is down. */
     private void awaitCurrentMetadata() {
         long deadlineNanos = System.nanoTime() + METADATA_TIMEOUT.toNanos();
         while (node.topology().version() > 0 && deadlineNanos - System.nanoTime() > 0) {

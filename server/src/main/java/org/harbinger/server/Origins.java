@@ -75,6 +75,12 @@ public final class Origins {
         return isKnown(page, cluster) || (page.equals(normal("http://" + host)) && isOwn(host, cluster));
     }
 
+    /** The scheme and host that a request was sent to, as its sender saw them, for absolute links. */
+    public static String addressed(HttpHeaders headers, Collection<Server> cluster) {
+        String hosts = headers.get("x-forwarded-host", headers.get(HttpHeaderNames.HOST, "localhost"));
+        return (cameOverTls(headers, cluster) ? "https://" : "http://") + hosts.split(",", 2)[0].strip();
+    }
+
     /** No page can keep these out of a request to another site. */
     private static boolean isBrowser(HttpHeaders headers) {
         return headers.get(HttpHeaderNames.ACCEPT, "").startsWith("image/")

@@ -99,6 +99,7 @@ class ApiTest {
     void theOpenApiFileDescribesExactlyTheRoutesServed() {
         Map<String, List<String>> served = server.routes().stream()
                 .filter(route -> !route.path().equals("/*"))
+                .filter(route -> !route.path().startsWith("/ogc")) // The standard gives those a file of their own.
                 .collect(Collectors.toMap(route -> route.method() + " " + route.path(), ApiTest::literalParameters));
         assertThat(openApi.operations()).isEqualTo(served);
     }

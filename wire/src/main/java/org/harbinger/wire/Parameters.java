@@ -90,14 +90,19 @@ public final class Parameters {
 
     /** A time in the form of RFC 3339. */
     public long unixMillis(String name) {
+        return parseUnixMillis(name, text(name));
+    }
+
+    /** As {@link #unixMillis}, for a time that is only part of a parameter. */
+    public static long parseUnixMillis(String name, String given) {
         // An offset's plus sign arrives as a space unless it was encoded. The RFC also allows a space in place of the
         // T.
-        String text = text(name).replaceFirst("^(.{10}) ", "$1T").replace(' ', '+');
+        String text = given.replaceFirst("^(.{10}) ", "$1T").replace(' ', '+');
         try {
             return OffsetDateTime.parse(text).toInstant().toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             throw Refusal.invalid(
-                    name, "must be a time with its zone, such as 2027-01-04T08:15:00Z, not '" + text(name) + "'");
+                    name, "must be a time with its zone, such as 2027-01-04T08:15:00Z, not '" + given + "'");
         }
     }
 

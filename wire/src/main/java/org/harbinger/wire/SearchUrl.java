@@ -206,7 +206,8 @@ public final class SearchUrl {
                 : Area.EVERYWHERE;
     }
 
-    private static Area box(String[] edges) {
+    /** Reads the numbers of a {@code bbox}. */
+    public static Area box(String[] edges) {
         Refusal.require(edges.length == 4, "bbox", "must be four numbers: west,south,east,north");
         double[] degrees = new double[edges.length];
         for (int i = 0; i < edges.length; i++) {

@@ -8,7 +8,7 @@ import org.harbinger.runtime.Loop;
 /**
  * One method on one path.
  *
- * @param path with at most one <code>{placeholder}</code> segment, or ending in {@code /*} to match all that is left
+ * @param path with any <code>{placeholder}</code> segments, whose values are joined by slashes, or ending in {@code /*} to match all that is left
  * @param parameters the query parameters that it takes; any other is refused
  */
 public record Route(

@@ -72,7 +72,7 @@ final class Router {
                 // What lies under /v1 is the API, where a wrong path should not look like a missing file.
                 return segments.getFirst().equals("v1") ? null : String.join("/", segments.subList(i, segments.size()));
             } else if (template.get(i).startsWith("{") && !segments.get(i).isEmpty()) {
-                value = segments.get(i);
+                value = value == null ? segments.get(i) : value + "/" + segments.get(i);
             } else if (!template.get(i).equals(segments.get(i))) {
                 return null;
             }

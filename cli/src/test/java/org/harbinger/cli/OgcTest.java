@@ -1,0 +1,205 @@
+package org.harbinger.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
+import org.harbinger.ports.Ports;
+import org.harbinger.wire.Json;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+/** OGC API - Features on a real server, through GDAL and by plain HTTP. */
+class OgcTest {
+    private static final int GAUGES = 2_500;
+    private static final String ITEMS = "/ogc/collections/river-gauge/items";
+    private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+    private static OneServer server;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) throws Exception {
+        server = new OneServer(folder);
+        server.operator
+                .putGateways(List.of(new Gateway("g", Ports.freeAddress(), 5, true)))
+                .join();
+        List<Sensor> gauges = IntStream.range(0, GAUGES)
+                .mapToObj(n -> Sensor.of("r/" + n, "river-gauge", "g", 50 + n * 1e-4, 1))
+                .toList();
+        server.operator.putSensors(gauges, false).join();
+        write(
+                "PUT",
+                "/v1/sensors/r%2F1",
+                "{'kind':'river-gauge','gateway':'g','lat':50.0001,'lon':1,'name':'Weir','attributes':{'river':'Lea'}}");
+        String taken = "'taken_at':'" + Instant.now() + "'}\n";
+        write(
+                "POST",
+                "/v1/readings",
+                "{'id':'r/0','value':1.25," + taken + "{'id':'r/1','out_of_service':true," + taken);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        server.close();
+    }
+
+    @Test
+    void gdalReadsEveryPage() throws Exception {
+        assertThat(idsFromGdal()).hasSize(GAUGES).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void gdalReadsABox() throws Exception {
+        assertThat(idsFromGdal("-spat", "0.9", "49.9", "1.1", "50.00025"))
+                .containsExactlyInAnyOrder("r/0", "r/1", "r/2");
+    }
+
+    @Test
+    void aFeatureHasItsValuesAndNoLabel() throws Exception {
+        JsonNode feature = get(server.url + ITEMS + "/r%2F0");
+
+        assertThat(feature.at("/geometry/coordinates").toString()).isEqualTo("[1.0,50.0]");
+        JsonNode properties = feature.path("properties");
+        assertThat(properties.path("last_value").asDouble()).isEqualTo(1.25);
+        assertThat(properties.path("expected").asDouble())
+                .isBetween(1.2, 1.3)
+                .isBetween(
+                        properties.path("low").asDouble(),
+                        properties.path("high").asDouble());
+        assertThat(properties.path("out_of_service").asBoolean()).isFalse();
+        assertThat(feature.toString()).doesNotContain("verified", "label");
+    }
+
+    @Test
+    void aSensorThatIsOutOfServiceOrUnreadHasNoValue() throws Exception {
+        JsonNode closed = get(server.url + ITEMS + "/r%2F1").path("properties");
+        JsonNode unread = get(server.url + ITEMS + "/r%2F2").path("properties");
+
+        assertThat(closed.path("out_of_service").asBoolean()).isTrue();
+        assertThat(closed.path("name").asString()).isEqualTo("Weir");
+        assertThat(closed.at("/attributes/river").asString()).isEqualTo("Lea");
+        assertThat(unread.path("out_of_service").asBoolean()).isFalse();
+        assertThat(List.of(closed, unread))
+                .allMatch(properties -> properties.path("expected").isNull());
+    }
+
+    @Test
+    void everyPageIsForTheTimeAskedAbout() throws Exception {
+        String arrival =
+                Instant.now().plusSeconds(3_000).truncatedTo(ChronoUnit.SECONDS).toString();
+
+        JsonNode first = get(server.url + ITEMS + "?limit=99999&datetime=" + arrival + "/..");
+        JsonNode second = get(link(first, "next"));
+
+        assertThat(first.path("numberReturned").asInt()).isEqualTo(2_000);
+        assertThat(second.path("numberReturned").asInt()).isEqualTo(GAUGES - 2_000);
+        assertThat(second.path("numberMatched").asInt()).isEqualTo(GAUGES);
+        assertThat(second.findValuesAsString("forecast_for")).containsOnly(arrival);
+    }
+
+    @Test
+    void thePastHasNoFeatures() throws Exception {
+        assertThat(get(server.url + ITEMS + "?datetime=../2020-01-01T00:00:00Z").toString())
+                .contains("\"numberMatched\":0", "\"features\":[]");
+    }
+
+    @Test
+    void linksLeadBackThroughAProxy() throws Exception {
+        HttpRequest.Builder proxied = HttpRequest.newBuilder(URI.create(server.url + "/ogc"))
+                .headers(
+                        "X-Forwarded-Proto",
+                        "https",
+                        "X-Forwarded-Host",
+                        "city.example",
+                        "X-Forwarded-Prefix",
+                        "/sensors");
+
+        assertThat(link(send(200, proxied), "data")).isEqualTo("https://city.example/sensors/ogc/collections");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "404, /ogc/collections/noise/items",
+        "404, /ogc/collections/bike-dock/items/r%2F0",
+        "404, " + ITEMS + "/none",
+        "400, " + ITEMS + "?limit=0",
+        "400, " + ITEMS + "?bbox=1",
+        "400, " + ITEMS + "?datetime=today",
+        "400, " + ITEMS + "?colour=red"
+    })
+    void aWrongRequestIsRefused(int status, String target) throws Exception {
+        assertThat(send(status, HttpRequest.newBuilder(URI.create(server.url + target)))
+                        .path("detail")
+                        .asString())
+                .isNotEmpty();
+    }
+
+    private static List<String> idsFromGdal(String... options) throws Exception {
+        List<String> command = new ArrayList<>(List.of(
+                "ogr2ogr",
+                "-f",
+                "GeoJSON",
+                "/vsistdout/",
+                "OAPIF:" + server.url + "/ogc",
+                "river-gauge",
+                "-oo",
+                "PAGE_SIZE=500"));
+        command.addAll(List.of(options));
+        ProcessBuilder gdal = new ProcessBuilder(command).redirectErrorStream(true);
+        gdal.environment().put("no_proxy", "127.0.0.1");
+        Process running = gdal.start();
+        String output = new String(running.getInputStream().readAllBytes(), UTF_8);
+        assertThat(running.waitFor()).as(output).isZero();
+        return Json.MAPPER
+                .readTree(output)
+                .path("features")
+                .valueStream()
+                .map(feature -> feature.at("/properties/id").asString())
+                .toList();
+    }
+
+    private static String link(JsonNode resource, String relation) {
+        return resource.path("links")
+                .valueStream()
+                .filter(link -> link.path("rel").asString().equals(relation))
+                .findFirst()
+                .orElseThrow()
+                .path("href")
+                .asString();
+    }
+
+    private static void write(String method, String path, String body) throws Exception {
+        send(
+                200,
+                HttpRequest.newBuilder(URI.create(server.url + path))
+                        .header("Authorization", "Bearer " + server.token)
+                        .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"'))));
+    }
+
+    private static JsonNode get(String url) throws Exception {
+        return send(200, HttpRequest.newBuilder(URI.create(url)));
+    }
+
+    private static JsonNode send(int status, HttpRequest.Builder request) throws Exception {
+        HttpResponse<String> response = HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
+        return Json.MAPPER.readTree(response.body());
+    }
+}

@@ -1,0 +1,58 @@
+package org.harbinger.server.ogc;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Field;
+import org.harbinger.api.LaterTime;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Projection;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.Loop;
+import org.harbinger.server.routes.SearchRoute;
+import org.jspecify.annotations.Nullable;
+
+/** Finds features by an ordinary search, whose range takes in every value. Such a search is no demand, and reads no sensor. */
+record FeatureSearch(SearchRoute.Index index) {
+    /** A search that names its time verifies nothing, and keeps that time from page to page. */
+    static final LaterTime NOW = LaterTime.in(Duration.ZERO);
+
+    private static final Projection EVERY_FIELD = Projection.USUAL.withFields(Field.values());
+
+    /** {@code matched} counts the features of all pages. */
+    record Page(
+            List<Feature> features, long matched, @Nullable String nextCursor) {
+        static final Page EMPTY = new Page(List.of(), 0, null);
+    }
+
+    /** It rejects no sensor, so that every row has all its members. */
+    static Query everyValue(String kind, Area area) {
+        return Query.of(kind, area, Range.UNBOUNDED, Mode.RELIABLE)
+                .withWaitMillis(0)
+                .withThresholds(0.9, 0)
+                .withProjection(EVERY_FIELD)
+                .withLater(NOW);
+    }
+
+    /** Blocks. The standard cannot say that a page lacks features, so an incomplete answer is refused. */
+    Page find(Query query, String app, Loop loop) {
+        Answer answer = CompletableFuture.supplyAsync(() -> index.search(query, app, loop), loop)
+                .thenCompose(Function.identity())
+                .join();
+        if (!answer.complete()) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "part of the cluster did not answer, so sensors could be missing; start again from the first page");
+        }
+        List<Feature> features = IntStream.range(0, answer.rows().size())
+                .mapToObj(row -> Feature.of(answer, row))
+                .toList();
+        return new Page(features, answer.counts().inScope(), answer.nextCursor());
+    }
+}

@@ -1,0 +1,45 @@
+package org.harbinger.server.ogc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.Loop;
+import org.junit.jupiter.api.Test;
+
+class FeatureSearchTest {
+    @Test
+    void anIncompleteAnswerIsRefused() {
+        Answer incomplete = new Answer(Counts.NONE, 0, new Rows(0), false, List.of(), null, 0);
+        FeatureSearch search = new FeatureSearch((_, _, _) -> CompletableFuture.completedFuture(incomplete));
+
+        assertThatThrownBy(
+                        () -> search.find(FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce()))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE));
+    }
+
+    private static final class AtOnce implements Loop {
+        @Override
+        public void execute(Runnable task) {
+            task.run();
+        }
+
+        @Override
+        public Cancellable schedule(long delayNanos, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean inLoop() {
+            return true;
+        }
+    }
+}
