@@ -81,6 +81,53 @@ paths:
             application/vnd.harbinger.answer: {}
             application/vnd.harbinger.packed: {}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/watch:
+    parameters:
+      - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
+      - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
+      - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
+      - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
+      - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
+      - {name: gt, in: query, schema: {type: number}, description: "Above"}
+      - {name: lte, in: query, schema: {type: number}, description: "At most"}
+      - {name: lt, in: query, schema: {type: number}, description: "Below"}
+      - {name: mode, in: query, schema: {enum: [reliable]}}
+      - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "It has no effect. The snapshot does not wait, and readings follow as changes."}
+      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.9}, description: "Accept a forecast at this probability"}
+      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
+      - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "How soon a change must be noticed: each sensor is read at least this often, or else is unchecked. The kind's by default. One that the budgets cannot meet is refused."}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}, description: "A watch with more sensors in scope is refused, or ended"}
+      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Labels are always for this many seconds after the present. Not with at."}
+      - {name: at, in: query, schema: {type: string, format: date-time}, description: "Labels are for this time in the next hour. The watch ends once it has passed."}
+      - {name: fields, in: query, schema: {type: string}, description: "The members of each row, as in a search"}
+      - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves the rejected sensors out of the snapshot, but not out of changes. places gives them their lat and lon."}
+      - {name: where, in: query, schema: {type: string}, description: "Only sensors with these attributes, as in a search"}
+    get:
+      tags: [Search]
+      operationId: watch
+      summary: Be told of changes to a reliable search
+      description: >-
+        A stream of server-sent events, each with one line of JSON. First comes `snapshot`, an Answer.
+        Then `change`, a WatchChange, lists the sensors whose label, reading or place has changed.
+        `status`, a WatchStatus, comes at least every 5 s. Changes may go unnoticed while it says `complete: false`, or if no event comes for 6 s.
+        `end`, a Problem, says why the server has ended the watch. To carry on, start it again on any server. No row is ever a verified match.
+      security: [{}, {key: []}, {operator: []}]
+      responses:
+        "200": {description: The stream of events, content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      tags: [Search]
+      operationId: watchShape
+      summary: Be told of changes in a polygon, or along a route
+      description: The same watch, with its area in the body. It refuses `lat`, `lon`, `radius` and `bbox`.
+      security: [{}, {key: []}, {operator: []}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SearchShape"}}}
+      responses:
+        "200": {description: The stream of events, content: {text/event-stream: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tickets:
     post:
       tags: [Sensors]
@@ -738,6 +785,21 @@ components:
         counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
         page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
         forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
+        sent_at: {type: string, format: date-time}
+    WatchChange:
+      type: object
+      required: [candidates, rejected, left]
+      properties:
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "Each replaces what was known of its sensor"}
+        rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
+        left: {type: array, items: {type: string}, description: "The ids that are no longer in scope"}
+    WatchStatus:
+      type: object
+      required: [complete, missing, counts, sent_at]
+      properties:
+        complete: {type: boolean, description: "False while changes in some of the area are not being noticed"}
+        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) around those parts"}
+        counts: {$ref: "#/components/schemas/Counts"}
         sent_at: {type: string, format: date-time}
     GeoAnswer:
       type: object

@@ -45,6 +45,7 @@ public final class Main {
             CreateCommand.class,
             GatewayCommand.class,
             SearchCommand.class,
+            WatchCommand.class,
             StatusCommand.class,
             QualityCommand.class,
             UsageCommand.class,

@@ -1,95 +1,30 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
-import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
-import org.harbinger.wire.Parameters;
-import org.harbinger.wire.SearchBody;
-import org.harbinger.wire.SearchUrl;
-import org.harbinger.wire.Url;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** Its options are the search's parameters, and go through the server's own parser. */
 @Command(
         name = "search",
         description = "Finds sensors whose reading is in a range. An app's key is read from HARBINGER_API_KEY.",
-        modelTransformer = SearchCommand.SearchOptions.class,
+        modelTransformer = QueryOptions.OfSearch.class,
         footer = "  harbinger search --kind bike-dock --lat 51.5 --lon -0.12 --radius 2km --gte 5")
 final class SearchCommand implements Callable<Integer> {
-    private static final List<List<String>> PARAMETERS = List.of(
-            List.of("kind", "KIND", "parking-bay, bike-dock, air-monitor, river-gauge, or one that was added."),
-            List.of("lat", "DEGREES", "The centre of a circle."),
-            List.of("lon", "DEGREES", "The centre of a circle."),
-            List.of("radius", "DISTANCE", "Such as 500m or 2km."),
-            List.of("bbox", "W,S,E,N", "A box instead of a circle. With neither, everywhere."),
-            List.of("gte", "VALUE", "At least."),
-            List.of("gt", "VALUE", "Above."),
-            List.of("lte", "VALUE", "At most."),
-            List.of("lt", "VALUE", "Below."),
-            List.of("in_s", "SECONDS", "Ask about this much later, up to 3600. Nothing is then verified."),
-            List.of("at", "TIME", "Or about a time in the next hour, such as 2027-01-04T08:15:00Z."),
-            List.of("mode", "MODE", "reliable (every sensor; the default), top (the nearest matches) or count."),
-            List.of("limit", "N", "How many matches top finds."),
-            List.of("wait_ms", "MS", "How long to wait for sensors, from 0 to 4000."),
-            List.of("slack_m", "METERS", "With --mode top, take a match this much farther if that spares a read."),
-            List.of("max_age_s", "SECONDS", "Read a sensor whose last reading is older, or else leave it unchecked."),
-            List.of("where", "KEY=VALUE,...", "Only sensors with these attributes."),
-            List.of("confidence", "P", "Accept a forecast at this probability; 1 asks for verified matches."),
-            List.of("reject_below", "P", "Leave out sensors under this probability."));
-
-    static final class SearchOptions implements CommandLine.IModelTransformer {
-        @Override
-        public CommandSpec transform(CommandSpec spec) {
-            for (List<String> parameter : PARAMETERS) {
-                spec.addOption(CommandLine.Model.OptionSpec.builder(optionFor(parameter.get(0)))
-                        .type(String.class)
-                        .paramLabel(parameter.get(1))
-                        .description(parameter.get(2))
-                        .build());
-            }
-            return spec;
-        }
-    }
-
-    @Spec
-    @Nullable
-    CommandSpec spec;
-
-    @Option(
-            names = "--intersects",
-            paramLabel = "FILE",
-            description = "A GeoJSON file with polygons or a route, instead of a circle or a box.")
-    @Nullable
-    Path geoJson;
-
-    @Option(
-            names = "--buffer-m",
-            paramLabel = "METRES",
-            description = "How far from the route or the polygons a sensor may be. A route needs it.")
-    double bufferMeters;
+    @Mixin
+    QueryOptions options = new QueryOptions();
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
-        Query query = query();
+        Query query = options.query();
         List<Answer> pages = new ArrayList<>();
         try (HarbingerClient client = cluster.connect()) {
             client.newSession().forEachPage(query, pages::add).join();
@@ -100,33 +35,5 @@ final class SearchCommand implements Callable<Integer> {
         }
         System.err.println("This answer is incomplete: part of the index is unavailable. See `harbinger status`.");
         return 1;
-    }
-
-    private Query query() throws IOException {
-        StringJoiner given = new StringJoiner("&");
-        for (List<String> parameter : PARAMETERS) {
-            String value = Objects.requireNonNull(spec)
-                    .findOption(optionFor(parameter.get(0)))
-                    .getValue();
-            if (value != null && parameter.get(0).equals("where")) {
-                for (String pair : value.split(",", -1)) {
-                    given.add("where." + Url.encode(pair).replaceFirst("%3D", "="));
-                }
-            } else if (value != null) {
-                given.add(parameter.get(0) + "=" + Url.encode(value));
-            }
-        }
-        Parameters parameters = new Url(SearchUrl.PATH, given.toString()).parameters();
-        if (geoJson == null) {
-            Refusal.require(bufferMeters == 0, "--buffer-m", "works only with --intersects");
-            return SearchUrl.parse(parameters);
-        }
-        try (InputStream file = Files.newInputStream(geoJson)) {
-            return SearchUrl.parse(parameters, SearchBody.parseGeoJson(file, bufferMeters));
-        }
-    }
-
-    private static String optionFor(String parameter) {
-        return "--" + parameter.replace('_', '-');
     }
 }

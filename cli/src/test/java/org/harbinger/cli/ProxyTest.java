@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -28,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server behind a real nginx or HAProxy: with the recipes in deploy/, and with each proxy's own defaults. */
 @Timeout(300)
@@ -87,6 +90,32 @@ class ProxyTest {
         for (int i = 0; i < 6; i++) {
             assertThat(get(SEARCH).statusCode()).isEqualTo(200);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nginx", "stock nginx", "haproxy"})
+    void aWatchsEventsPassOneByOne(String which) throws Exception {
+        switch (which) {
+            case "nginx" -> nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
+            case "haproxy" -> haproxy(recipe("haproxy.cfg").replace("bind :80", "bind " + address));
+            default -> stockNginx("");
+        }
+        URI watch = URI.create(
+                "http://" + address + (which.equals("nginx") ? "/sensors" : "") + "/v1/watch?kind=bike-dock&gte=5");
+        Iterator<String> lines = http.send(HttpRequest.newBuilder(watch).build(), HttpResponse.BodyHandlers.ofLines())
+                .body()
+                .iterator();
+        assertThat(lines.next()).isEqualTo("event: snapshot");
+
+        server.operator.deleteSensor("d0").join();
+
+        // A proxy that waited for a buffer of 4 kB to fill would have let twenty statuses pile up before the snapshot
+        // came.
+        int statuses = 0;
+        for (String line = ""; !line.contains("\"left\":[\"d0\"]"); line = lines.next()) {
+            statuses += line.equals("event: status") ? 1 : 0;
+        }
+        assertThat(statuses).isLessThan(15);
     }
 
     @Test

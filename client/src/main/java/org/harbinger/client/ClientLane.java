@@ -2,7 +2,9 @@ package org.harbinger.client;
 
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ final class ClientLane {
     /** Whether answers cost so much to encode that it is worth a second server's time to take that from a crowded holder. */
     private final boolean overflows;
 
+    private final Set<Watch> watches = new LinkedHashSet<>();
     private int nextLink;
     private boolean closed;
 
@@ -98,6 +101,22 @@ final class ClientLane {
             return CompletableFuture.failedFuture(turnedAway);
         }
         return new HttpCall<>(this, request, heldNanos).send();
+    }
+
+    /** Keeps a watch, to end it when the client closes. */
+    void add(Watch watch) {
+        if (closed) {
+            throw closedRefusal();
+        }
+        watches.add(watch);
+    }
+
+    void remove(Watch watch) {
+        watches.remove(watch);
+    }
+
+    long wallMillis() {
+        return transport.wallMillis();
     }
 
     long nowNanos() {
@@ -186,13 +205,14 @@ final class ClientLane {
         submit(() -> {
             closed = true;
             pacer.releaseAll();
+            List.copyOf(watches).forEach(watch -> watch.end(closedRefusal()));
             caller.calls().forEach(call -> call.fail(closedRefusal()));
             return CompletableFuture.allOf();
         });
         transport.close();
     }
 
-    private static Refusal closedRefusal() {
+    static Refusal closedRefusal() {
         return new Refusal(Refusal.Code.UNAVAILABLE, "the client is closed");
     }
 }

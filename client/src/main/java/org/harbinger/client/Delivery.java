@@ -35,7 +35,7 @@ public final class Delivery {
         }
     }
 
-    private final int maxRemembered;
+    private long maxRemembered;
     private final LinkedHashSet<Long> underWay = new LinkedHashSet<>(4);
     /** By sensor, in the order of {@code lastTicket}. */
     private LinkedHashMap<String, Shown> shown = new LinkedHashMap<>();
@@ -59,8 +59,29 @@ public final class Delivery {
 
     /** Ends a request, and returns its answer as the user may see it now. Changes the rows in place. */
     public Answer deliver(long ticket, Query query, Answer answer, LongSupplier monotonicNanos) {
+        keepRising(ticket, query, answer.rows(), monotonicNanos);
+        abandon(ticket);
+        return answer.demoteExpired(query, monotonicNanos.getAsLong());
+    }
+
+    /** Makes room for the readings of one more watch, or of one fewer. */
+    void addWatches(int change) {
+        maxRemembered += (long) change * Query.MAX_LIMIT;
+    }
+
+    /** Whether a request has lasted so long that readings which it needs have been forgotten. A watch then starts again. */
+    boolean hasOutlived(long ticket) {
+        return ticket <= forgottenThroughTicket;
+    }
+
+    /** As {@link #deliver}, for one event of a watch. Its request stays under way. */
+    void deliverEvent(long ticket, Query query, Rows rows, LongSupplier monotonicNanos) {
+        keepRising(ticket, query, rows, monotonicNanos);
+        forgetOldest();
+    }
+
+    private void keepRising(long ticket, Query query, Rows rows, LongSupplier monotonicNanos) {
         if (underWay.size() > 1 || !shown.isEmpty() || ticket <= forgottenThroughTicket) {
-            Rows rows = answer.rows();
             long nowNanos = monotonicNanos.getAsLong();
             for (int row = 0; row < rows.size(); row++) {
                 if (rows.hasReading(row) && rows.label(row) != Label.REJECTED) {
@@ -68,13 +89,15 @@ public final class Delivery {
                 }
             }
         }
-        abandon(ticket);
-        return answer.demoteExpired(query, monotonicNanos.getAsLong());
     }
 
     /** Ends a request that failed. */
     public void abandon(long ticket) {
         underWay.remove(ticket);
+        forgetOldest();
+    }
+
+    private void forgetOldest() {
         if (underWay.isEmpty()) {
             if (!shown.isEmpty()) {
                 shown = new LinkedHashMap<>(); // clear() would keep the table

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
 import org.harbinger.api.LaterTime;
@@ -17,6 +18,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SuspendWatch;
+import org.harbinger.api.WatchEvent;
 import org.harbinger.api.failover.Link;
 import org.harbinger.client.transport.HttpTransport;
 import org.harbinger.client.transport.Line;
@@ -87,6 +89,11 @@ public final class HarbingerClient implements AutoCloseable {
     /** Searches in the client's own session, which uses one thread. A busy process makes a session for each user. */
     public CompletableFuture<Answer> search(Query query) {
         return defaultSession.search(query);
+    }
+
+    /** Watches in the client's own session. See {@link Session#watch}. */
+    public Watch watch(Query query, Consumer<WatchEvent> listener) {
+        return defaultSession.watch(query, listener);
     }
 
     /** What one sensor probably reads now, and how likely it is to be in {@code range}. It contacts no sensor. */

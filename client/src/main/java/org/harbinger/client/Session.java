@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Field;
 import org.harbinger.api.Query;
+import org.harbinger.api.WatchEvent;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.AnswerDecoder;
 import org.harbinger.wire.Format;
@@ -14,7 +15,7 @@ import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 
 /**
- * Searches on behalf of one user: across its answers, in the order in which they complete, no sensor's sequence number
+ * Searches on behalf of one user: across its answers and its watches' events, in the order in which they complete, no sensor's sequence number
  * goes back. A session is a few hundred bytes, shares its client's connections and needs no closing. It is thread-safe.
  *
  * <p>Futures complete on one of the client's threads, so their callbacks must not block. They fail with a {@link Refusal}.
@@ -63,6 +64,14 @@ public final class Session {
                     ? CompletableFuture.allOf()
                     : forEachPage(query.withCursor(page.nextCursor()), consumer);
         });
+    }
+
+    /**
+     * Starts to watch a reliable search. The listener gets one snapshot, and then changes and statuses, until the watch is closed.
+     * It is called on one of the client's threads, and must not block. See {@link Watch} for what happens when a server fails.
+     */
+    public Watch watch(Query query, Consumer<WatchEvent> listener) {
+        return Watch.start(lane, delivery, headers, query, listener);
     }
 
     /** A count that comes with no time verifies nothing. Later pages only repeat the first one's totals. */

@@ -40,6 +40,12 @@ final class VirtualTransport implements Transport {
     LongSupplier ticketMillis = () -> 1;
     int ticketRequests;
 
+    /** The newest watch's stream, which the test writes to. */
+    Line.StreamListener stream;
+
+    /** The server of each stream so far. */
+    final List<URI> watched = new ArrayList<>();
+
     /** Of every request but those for tickets. */
     final List<String> targets = new ArrayList<>();
 
@@ -67,6 +73,11 @@ final class VirtualTransport implements Transport {
         return (message, listener) -> {
             if (message.target().startsWith(TICKETS)) {
                 return issueTickets(server, message, listener, onHeard);
+            }
+            if (listener instanceof Line.StreamListener opened) {
+                stream = opened;
+                watched.add(server);
+                return () -> hangUps++;
             }
             tickets.add(message.headers().getOrDefault(TicketQueue.HEADER, ""));
             searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;

@@ -33,6 +33,7 @@ import org.harbinger.server.routes.StaticFiles;
 import org.harbinger.server.routes.StopNotice;
 import org.harbinger.server.routes.UpgradeRoute;
 import org.harbinger.server.routes.UsageRoute;
+import org.harbinger.server.routes.WatchRoute;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
@@ -45,6 +46,7 @@ public final class ApiServer implements AutoCloseable {
     private final List<Route> routes = new ArrayList<>();
     private final StopNotice stopNotice = new StopNotice(System::nanoTime);
     private final HttpFront front;
+    private final WatchRoute watches;
     private final IndexNode node;
     private final OperatorRequests operators;
 
@@ -75,7 +77,8 @@ public final class ApiServer implements AutoCloseable {
         Counter incomplete = metrics.counter("answers.incomplete", "Answers to searches that said complete: false");
         SearchRoute searches = new SearchRoute(node, incomplete::increment);
         routes.add(searches.route());
-        routes.add(new ShapeSearchRoute(searches, new ShapeIntake(host)).route());
+        ShapeIntake shapes = new ShapeIntake(host);
+        routes.add(new ShapeSearchRoute(searches, shapes).route());
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node, standIn).routes());
@@ -90,6 +93,9 @@ public final class ApiServer implements AutoCloseable {
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
         routes.add(ReadingsRoute.of(node, gatekeeper::pushGateway));
+        watches = new WatchRoute(node, shapes, gatekeeper::permitWatch, WatchMetrics.register(node, metrics));
+        routes.addAll(watches.routes());
+
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);
         front = new HttpFront(host, node::queueOf, routes, gatekeeper, metrics);
@@ -143,6 +149,7 @@ public final class ApiServer implements AutoCloseable {
                     .join());
         }
         front.beginDraining();
+        watches.stop();
         node.leave().join();
         front.finishDraining(DRAIN_TIMEOUT);
     }

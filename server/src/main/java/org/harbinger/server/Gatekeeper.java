@@ -13,6 +13,7 @@ import org.harbinger.index.metadata.OperatorTokens;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.routes.WatchRoute;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,68 @@ final class Gatekeeper implements HttpFront.Guard {
                 : pushKey(node.topology(), headers.get(API_KEY)).pushGateway();
     }
 
+    /** Lets a request that {@link #check} has let in keep a watch open, if its quota has room for one more. */
+    WatchRoute.Permit permitWatch(HttpHeaders headers) {
+        WatchPermit permit = new WatchPermit(bearer(headers), headers.get(API_KEY));
+        permit.requireValid();
+        return permit;
+    }
+
+    /** Its credentials and its quota are judged again after each change to the cluster's metadata. */
+    private final class WatchPermit implements WatchRoute.Permit {
+        private final @Nullable String authorization;
+        private final @Nullable String secret;
+        private long judgedVersion = -1;
+
+        /** Where it is counted. Null for the operator, who has no quota. */
+        private @Nullable Quota quota;
+
+        WatchPermit(@Nullable String authorization, @Nullable String secret) {
+            this.authorization = authorization;
+            this.secret = secret;
+        }
+
+        @Override
+        public void requireValid() {
+            if ((secret != null || authorization != null) && node.isMetadataStalled()) {
+                throw stalled();
+            }
+            Topology topology = node.topology();
+            if (topology.version() == judgedVersion) {
+                return;
+            }
+            judgedVersion = topology.version();
+            if (authorization != null) {
+                checkOperator(Route.Access.APP, topology.operatorTokenHash(), authorization);
+            } else {
+                count(allowanceOf(topology, secret));
+            }
+        }
+
+        private void count(Allowance allowance) {
+            release();
+            quota = allowance.quota();
+            long most = Quota.mostWatches(allowance.perSecond());
+            if (quota.addWatches(1) > most) {
+                release();
+                node.audit().recent().add(Figure.APP_OVER_QUOTA, allowance.app());
+                throw new Refusal(
+                        Refusal.Code.OVER_QUOTA,
+                        API_KEY,
+                        "a quota of " + allowance.perSecond() + " queries a second allows " + most
+                                + " watches on each server");
+            }
+        }
+
+        @Override
+        public void release() {
+            if (quota != null) {
+                quota.addWatches(-1);
+                quota = null;
+            }
+        }
+    }
+
     /** Pushes spend no quota, since a reading that is turned away may be lost. */
     private ApiKey pushKey(Topology metadata, @Nullable String secret) {
         if (secret == null) {
@@ -138,33 +201,37 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     private String checkApp(Topology metadata, @Nullable String secret) {
+        Allowance allowance = allowanceOf(metadata, secret);
+        node.audit().recent().add(Figure.APP_REQUESTS, allowance.app());
+        if (!allowance.quota().tryTake(allowance.perSecond(), System.nanoTime())) {
+            node.audit().recent().add(Figure.APP_OVER_QUOTA, allowance.app());
+            String problem = secret == null
+                    ? "requests without a key have used their shared quota (anonymous_queries_per_s)"
+                    : "this key has used its quota";
+            throw new Refusal(Refusal.Code.OVER_QUOTA, API_KEY, problem + " of " + allowance.perSecond() + " a second");
+        }
+        return allowance.app();
+    }
+
+    private record Allowance(String app, Quota quota, double perSecond) {}
+
+    /** Refuses a key, or the lack of one, that may not search. */
+    private Allowance allowanceOf(Topology metadata, @Nullable String secret) {
         if (secret == null) {
             double perSecond = metadata.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
                 throw refusedByMetadata(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
-            take(
-                    ApiKey.ANONYMOUS,
-                    anonymous,
-                    perSecond,
-                    "requests without a key have used their shared quota (anonymous_queries_per_s)");
-            return ApiKey.ANONYMOUS;
+            return new Allowance(ApiKey.ANONYMOUS, anonymous, perSecond);
         }
         ApiKey key = knownKey(metadata, secret);
         if (key.queriesPerSecond() == 0) {
             throw unauthorized(API_KEY, "that key can only push readings");
         }
-        Quota quota = quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime()));
-        take(key.name(), quota, key.queriesPerSecond(), "this key has used its quota");
-        return key.name();
-    }
-
-    private void take(String app, Quota quota, double perSecond, String problem) {
-        node.audit().recent().add(Figure.APP_REQUESTS, app);
-        if (!quota.tryTake(perSecond, System.nanoTime())) {
-            node.audit().recent().add(Figure.APP_OVER_QUOTA, app);
-            throw new Refusal(Refusal.Code.OVER_QUOTA, API_KEY, problem + " of " + perSecond + " a second");
-        }
+        return new Allowance(
+                key.name(),
+                quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime())),
+                key.queriesPerSecond());
     }
 
     /** A 401, if this server would still give it after a crash and is not just late. */

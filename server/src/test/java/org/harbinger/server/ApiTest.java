@@ -47,6 +47,7 @@ import org.harbinger.wire.Json;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
+import org.harbinger.wire.WatchEncoder;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -189,7 +190,8 @@ class ApiTest {
     @Test
     void everyWriteNeedsTheOperatorsToken() throws Exception {
         for (Route route : server.routes()) {
-            boolean reads = route.method().name().equals("GET") || route.path().equals(SearchUrl.PATH);
+            boolean reads = route.method().name().equals("GET")
+                    || List.of(SearchUrl.PATH, WatchEncoder.PATH).contains(route.path());
             if (!reads || route.access() == Route.Access.OPERATOR) {
                 String path = route.path().replaceAll("\\{\\w+}", "x");
                 call(401, route.method().name(), path, "", Map.of());

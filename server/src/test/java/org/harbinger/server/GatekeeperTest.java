@@ -1,11 +1,13 @@
 package org.harbinger.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
 import static org.harbinger.server.http.Route.Access.RECOVERING_OPERATOR;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.runtime.Role;
 import org.harbinger.server.http.Route;
+import org.harbinger.server.routes.WatchRoute;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 import org.harbinger.wire.Problem;
@@ -120,6 +123,24 @@ class GatekeeperTest {
 
         warmUp.complete(null);
         assertThat(Stream.generate(() -> withKey("secret")).limit(500)).containsOnly(200);
+    }
+
+    @Test
+    void shouldHoldAKeysWatchesToItsQuotaEvenAfterThatIsLowered() {
+        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 0.3)));
+        HttpHeaders headers = new DefaultHttpHeaders().add("X-Api-Key", "secret");
+        sim.runFor(Duration.ofSeconds(1));
+        List<WatchRoute.Permit> permits =
+                Stream.generate(() -> gatekeeper.permitWatch(headers)).limit(3).toList();
+        assertThatThrownBy(() -> gatekeeper.permitWatch(headers)).hasMessageContaining("allows 3 watches");
+
+        permits.getLast().release();
+        gatekeeper.permitWatch(headers).release();
+        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 0.1)));
+        sim.runFor(Duration.ofSeconds(1));
+
+        assertThatThrownBy(permits.get(0)::requireValid).hasMessageContaining("allows 1 watches");
+        permits.get(1).requireValid();
     }
 
     private static IndexNode start(Machine machine) {

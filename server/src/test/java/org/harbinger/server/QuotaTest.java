@@ -28,4 +28,14 @@ class QuotaTest {
                 .filter(_ -> quota.tryTake(perSecond, nowMillis * 1_000_000))
                 .count();
     }
+
+    @Test
+    void openWatchesTakeUpToHalfOfTheRate() {
+        Quota shared = new Quota(0);
+        shared.addWatches((int) Quota.mostWatches(100));
+
+        assertThat(Quota.mostWatches(100)).isEqualTo(1_000);
+        assertThat(IntStream.range(0, 100).filter(_ -> shared.tryTake(100, 0)).count())
+                .isEqualTo(50);
+    }
 }

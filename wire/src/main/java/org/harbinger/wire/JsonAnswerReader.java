@@ -20,6 +20,7 @@ import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.ValueEstimate;
+import org.harbinger.api.WatchEvent;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -51,14 +52,53 @@ final class JsonAnswerReader {
     }
 
     static Answer read(byte[] bytes, int length, long sentNanos) throws MalformedAnswerException {
+        return read(bytes, length, sentNanos, reader -> reader.answer(true));
+    }
+
+    /** A watch's status has an answer's members, but no rows. */
+    static WatchEvent.Status readStatus(byte[] bytes, int length) throws MalformedAnswerException {
+        Answer answer = read(bytes, length, 0, reader -> reader.answer(false));
+        require(answer.complete() == answer.missing().isEmpty(), "'complete' and 'missing' disagree");
+        return new WatchEvent.Status(answer.counts(), answer.missing(), answer.sentAtMillis());
+    }
+
+    static WatchEvent.Change readChange(byte[] bytes, int length) throws MalformedAnswerException {
+        return read(bytes, length, 0, JsonAnswerReader::change);
+    }
+
+    private interface Document<T> {
+        T read(JsonAnswerReader reader) throws MalformedAnswerException;
+    }
+
+    private static <T> T read(byte[] bytes, int length, long sentNanos, Document<T> document)
+            throws MalformedAnswerException {
         try (JsonParser in = FACTORY.createParser(ObjectReadContext.empty(), bytes, 0, length)) {
-            return new JsonAnswerReader(in, new Rows(length / TYPICAL_ROW_BYTES), sentNanos).answer();
+            return document.read(new JsonAnswerReader(in, new Rows(length / TYPICAL_ROW_BYTES), sentNanos));
         } catch (JacksonException | Refusal | DateTimeException | NumberFormatException e) {
             throw new MalformedAnswerException("its JSON is cut short or damaged", e);
         }
     }
 
-    private Answer answer() throws MalformedAnswerException {
+    private WatchEvent.Change change() throws MalformedAnswerException {
+        List<String> left = null;
+        in.nextToken();
+        for (String name = nextMember(); name != null; name = nextMember()) {
+            switch (name) {
+                case "rejected", "candidates" -> rows(name);
+                case "left" -> {
+                    left = new ArrayList<>();
+                    while (in.nextToken() == JsonToken.VALUE_STRING) {
+                        left.add(in.getString());
+                    }
+                }
+                default -> in.skipChildren();
+            }
+        }
+        requireEnd();
+        return new WatchEvent.Change(rows, required(left, "left"));
+    }
+
+    private Answer answer(boolean listsRows) throws MalformedAnswerException {
         Counts counts = null;
         double expectedMatches = 0;
         boolean complete = false;
@@ -75,10 +115,7 @@ final class JsonAnswerReader {
             switch (name) {
                 case "rejected", "candidates" -> {
                     hasCandidates |= name.equals("candidates");
-                    while (in.nextToken() == JsonToken.START_OBJECT) {
-                        row(name.equals("rejected") ? Label.REJECTED : Label.UNCHECKED);
-                    }
-                    require(in.currentToken() == JsonToken.END_ARRAY, "a list holds something other than rows");
+                    rows(name);
                 }
                 case "counts" -> counts = counts();
                 case "expected_matches" -> expectedMatches = in.getDoubleValue();
@@ -102,15 +139,26 @@ final class JsonAnswerReader {
                 default -> in.skipChildren();
             }
         }
-        require(in.currentToken() == JsonToken.END_OBJECT && in.nextToken() == null, "it goes on after its end");
+        requireEnd();
         Counts stated = required(counts, "counts");
-        require(hasCandidates || stated.inScope() == 0, "'candidates' is missing");
+        require(!listsRows || hasCandidates || stated.inScope() == 0, "'candidates' is missing");
         require(pageRows < 0 || (pageRows == rows.size() && hasNext), "a page has lost rows, or its link to the next");
         Answer answer = new Answer(stated, expectedMatches, rows, complete, missing, cursor, sentAtMillis)
                 .withForecastFor(forecastFor);
         return countedForMillis < 0
                 ? answer
                 : answer.countedUntil(AnswerDecoder.verifiedUntilNanos(sentNanos, countedForMillis));
+    }
+
+    private void requireEnd() throws MalformedAnswerException {
+        require(in.currentToken() == JsonToken.END_OBJECT && in.nextToken() == null, "it goes on after its end");
+    }
+
+    private void rows(String list) throws MalformedAnswerException {
+        while (in.nextToken() == JsonToken.START_OBJECT) {
+            row(list.equals("rejected") ? Label.REJECTED : Label.UNCHECKED);
+        }
+        require(in.currentToken() == JsonToken.END_ARRAY, "a list holds something other than rows");
     }
 
     /** {@code listLabel} stands for a row that has none. */

@@ -1,6 +1,7 @@
 package org.harbinger.client.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,21 +35,32 @@ final class Body {
     }
 
     private final Spares spares;
+    private final Line.Listener listener;
+
+    /** Null unless the parts are passed on, and not kept. */
+    private final Line.@Nullable StreamListener streamed;
+
     private final int status;
     private final Line.Headers headers;
     private final boolean gzipped;
     private byte[] bytes;
     private int length;
 
-    Body(Spares spares, int status, Line.Headers headers, @Nullable CharSequence encoding) {
+    Body(Spares spares, Line.Listener listener, int status, Line.Headers headers, @Nullable CharSequence encoding) {
+        this.listener = listener;
+        this.streamed = status == 200 && listener instanceof Line.StreamListener stream ? stream : null;
         this.spares = spares;
         this.status = status;
         this.headers = headers;
         this.gzipped = encoding != null && "gzip".contentEquals(encoding);
-        this.bytes = spares.take();
+        this.bytes = streamed == null ? spares.take() : new byte[0];
     }
 
     void append(ByteBuf part) throws IOException {
+        if (streamed != null) {
+            streamed.received(ByteBufUtil.getBytes(part));
+            return;
+        }
         int more = part.readableBytes();
         makeRoom(more);
         part.getBytes(part.readerIndex(), bytes, length, more);
@@ -56,7 +68,7 @@ final class Body {
     }
 
     /** Hands over the whole response, after which this is not to be used. */
-    void deliverTo(Line.Listener listener) {
+    void deliver() {
         int sentBytes = length;
         try {
             if (gzipped) {

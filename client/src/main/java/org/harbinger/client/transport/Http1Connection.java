@@ -94,6 +94,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
             keepAlive = HttpUtil.isKeepAlive(head);
             body = new Body(
                     dialer.spares(),
+                    waiting,
                     head.status().code(),
                     head.headers()::get,
                     head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
@@ -102,7 +103,8 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (reply != null && part instanceof HttpContent content) {
             reply.append(content.content());
         }
-        if (reply != null && part instanceof LastHttpContent) {
+        // A stream's listener may have just closed the connection.
+        if (reply != null && part instanceof LastHttpContent && !closed) {
             listener = null;
             body = null;
             if (keepAlive) {
@@ -110,7 +112,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
             } else {
                 close();
             }
-            reply.deliverTo(waiting);
+            reply.deliver();
         }
     }
 

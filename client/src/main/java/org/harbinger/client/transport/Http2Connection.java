@@ -298,6 +298,7 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
             if (stream != null && headers.status() != null) {
                 stream.body = new Body(
                         dialer.spares(),
+                        stream.listener,
                         Integer.parseInt(headers.status().toString()),
                         headers::get,
                         headers.get(HttpHeaderNames.CONTENT_ENCODING));
@@ -322,9 +323,9 @@ final class Http2Connection extends ChannelInboundHandlerAdapter {
         }
 
         private void deliverIf(boolean last, @Nullable Stream stream) {
-            if (last && stream != null && stream.body != null) {
+            if (last && stream != null && stream.body != null && !stream.cancelled) {
                 streams.remove(stream.id);
-                stream.body.deliverTo(stream.listener);
+                stream.body.deliver();
             }
         }
 

@@ -52,6 +52,11 @@ public interface Line {
         void failed(Throwable cause);
     }
 
+    /** If the reply is a 200, it hears the body as that arrives. The body of its outcome is then empty. */
+    interface StreamListener extends Listener {
+        void received(byte[] part);
+    }
+
     /** A request under way. */
     interface Exchange {
         /** Tells the server that the caller has gone. */

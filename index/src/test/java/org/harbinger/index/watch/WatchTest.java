@@ -1,0 +1,274 @@
+package org.harbinger.index.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
+import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Positions;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.RouteArea;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.index.TestCluster;
+import org.harbinger.runtime.Cancellable;
+import org.junit.jupiter.api.Test;
+
+/** Watches on a simulated cluster, each held to what a search says. */
+class WatchTest {
+    private static final Query WEST = TestCluster.everything().withArea(new Area.Circle(51.5, -0.15, 2_500));
+
+    /** What an app knows from one watch's events. */
+    private static final class View {
+        final List<WatchEvent> events = new ArrayList<>();
+        final Map<String, String> sensors = new TreeMap<>();
+        final Cancellable watch;
+        boolean complete;
+        Counts counts;
+        Refusal ended;
+
+        View(TestCluster cluster, String server, Query query) {
+            watch = cluster.node(server).watch(query, "app", cluster.queryLoop(server), this::take);
+            cluster.sim.runUntil(() -> !events.isEmpty(), Duration.ofSeconds(15));
+        }
+
+        private void take(WatchEvent event) {
+            events.add(event);
+            switch (event) {
+                case WatchEvent.Snapshot(Answer answer) -> {
+                    take(answer.rows());
+                    complete = answer.complete();
+                }
+                case WatchEvent.Change(Rows rows, List<String> left) -> {
+                    take(rows);
+                    left.forEach(id -> assertThat(sensors.remove(id)).isNotNull());
+                }
+                case WatchEvent.Status status -> {
+                    complete = status.complete();
+                    counts = status.counts();
+                    assertThat(counts.inScope()).isEqualTo(sensors.size());
+                }
+                case WatchEvent.End(Refusal reason) -> ended = reason;
+            }
+        }
+
+        private void take(Rows rows) {
+            assertThat(rows.counts().verifiedMatch()).isZero();
+            sensors.putAll(describe(rows));
+        }
+
+        long count(Class<?> type) {
+            return events.stream().filter(type::isInstance).count();
+        }
+    }
+
+    /** A search that another server answers has no reading or distance for a rejected sensor. */
+    private static Map<String, String> describe(Rows rows) {
+        return IntStream.range(0, rows.size())
+                .boxed()
+                .collect(Collectors.toMap(
+                        rows::id,
+                        row -> rows.label(row) == Label.REJECTED
+                                ? "REJECTED"
+                                : rows.label(row) + " " + rows.value(row) + " #" + rows.seq(row) + " at "
+                                        + Math.round(rows.distanceMeters(row))));
+    }
+
+    private static void assertAgreesWithSearch(TestCluster cluster, View view, Query query) {
+        assertThat(view.complete).isTrue();
+        assertThat(view.sensors)
+                .isEqualTo(describe(
+                        cluster.search(cluster.running().getFirst(), query).rows()));
+    }
+
+    /** Sensors that are never contacted, so that only the test changes them. */
+    private static List<Sensor> registerPushing(TestCluster cluster, int count) {
+        Random random = new Random(count);
+        List<Sensor> sensors = IntStream.range(0, count)
+                .mapToObj(n -> TestCluster.sensor("d" + n, random))
+                .map(sensor -> pushing(sensor.id(), sensor.lat(), sensor.lon()))
+                .toList();
+        assertThat(cluster.await(cluster.registry().putAll(sensors)).refused()).isEmpty();
+        cluster.settle();
+        push(cluster, sensors, 20);
+        return sensors;
+    }
+
+    private static Sensor pushing(String id, double lat, double lon) {
+        return Sensor.of(id, TestCluster.KIND, "north", lat, lon).withDevice("", 0);
+    }
+
+    private static void put(TestCluster cluster, Sensor sensor) {
+        assertThat(cluster.await(cluster.registry().putAll(List.of(sensor))).refused())
+                .isEmpty();
+    }
+
+    private static void push(TestCluster cluster, List<Sensor> sensors, double value) {
+        List<PushedReading> readings = sensors.stream()
+                .map(sensor -> new PushedReading(sensor.id(), value, cluster.sim.nowMillis()))
+                .toList();
+        assertThat(cluster.await(cluster.registry().push(readings, "")).refused())
+                .isEmpty();
+    }
+
+    @Test
+    void aReadingReachesWatchesOfEveryShapeWithinASecondWhetherOrNotTheirServerHoldsIt() {
+        TestCluster cluster = TestCluster.withThreeCopies(1, 5);
+        List<Sensor> sensors = registerPushing(cluster, 200);
+        Map<View, Query> views = new LinkedHashMap<>();
+        for (String server : cluster.running()) {
+            for (Area area : List.of(
+                    WEST.area(),
+                    new Area.Circle(51.501, -0.149, 2_400),
+                    new Area.Box(-0.18, 51.48, -0.12, 51.52),
+                    RouteArea.of(Positions.ofLonLat(-0.18, 51.48, -0.12, 51.52), 800),
+                    Area.EVERYWHERE)) {
+                views.put(new View(cluster, server, WEST.withArea(area)), WEST.withArea(area));
+            }
+        }
+
+        for (int round = 0; round < 4; round++) {
+            push(cluster, sensors.subList(50 * round, 50 * round + 50), 0);
+            cluster.runSeconds(1);
+            views.forEach((view, query) -> assertAgreesWithSearch(cluster, view, query));
+        }
+
+        assertThat(views.keySet()).allMatch(view -> view.count(WatchEvent.Change.class) >= 4);
+    }
+
+    @Test
+    void sensorsEnterAndLeaveByRegistrationMoveAttributeAndRemoval() {
+        TestCluster cluster = new TestCluster(2, 3);
+        registerPushing(cluster, 200);
+        Query query = WEST.withWhere(Map.of("covered", "yes"));
+        View view = new View(cluster, "s1", query);
+        Map<String, String> covered = Map.of("covered", "yes");
+
+        for (Sensor next : List.of(
+                pushing("new", 51.5, -0.15).withAttributes(covered),
+                pushing("new", 51.515, -0.13).withAttributes(covered),
+                pushing("new", 51.515, -0.13),
+                pushing("new", 51.515, -0.13).withAttributes(covered),
+                pushing("new", 51.52, -0.118).withAttributes(covered),
+                pushing("new", 51.485, -0.17).withAttributes(covered))) {
+            Map<String, String> before = Map.copyOf(view.sensors);
+            put(cluster, next);
+            cluster.runSeconds(1);
+            assertAgreesWithSearch(cluster, view, query);
+            assertThat(view.sensors).isNotEqualTo(before);
+        }
+        cluster.await(cluster.registry().delete("new"));
+        cluster.runSeconds(1);
+
+        assertThat(view.sensors).isEmpty();
+    }
+
+    @Test
+    void aQuietWatchSendsOnlyItsStatusUntilItsEvidenceIsTooOld() {
+        TestCluster cluster = new TestCluster(3, 1);
+        registerPushing(cluster, 40);
+        View view = new View(cluster, "s0", WEST.withMaxAgeSeconds(200).withThresholds(0.6, 0.1));
+
+        cluster.runSeconds(195);
+        assertThat(view.count(WatchEvent.Change.class)).isZero();
+        assertThat(view.count(WatchEvent.Status.class)).isGreaterThanOrEqualTo(195 / 5);
+        assertThat(view.counts.predictedMatch()).isEqualTo(view.sensors.size()).isPositive();
+
+        cluster.runSeconds(16);
+        assertThat(view.sensors.values()).allMatch(sensor -> sensor.startsWith("UNCHECKED"));
+    }
+
+    @Test
+    void aWatchKeepsItsOwnSensorsWithinItsMaximumAgeAndHasNoOthersRead() {
+        TestCluster cluster = new TestCluster(4, 1);
+        cluster.register(45);
+        View view = new View(cluster, "s0", WEST.withMaxAgeSeconds(200));
+
+        cluster.runSeconds(900);
+
+        assertThat(view.sensors).isNotEmpty();
+        for (String id : view.sensors.keySet()) {
+            List<TestCluster.Transmission> reads = cluster.transmissions.remove(id);
+            assertThat(reads).hasSizeBetween(5, 8);
+            for (int i = 1; i < reads.size(); i++) {
+                assertThat(reads.get(i).nanos() - reads.get(i - 1).nanos()).isLessThan(200_000_000_000L);
+            }
+        }
+        assertThat(cluster.transmissions.values()).allMatch(reads -> reads.size() <= 2);
+    }
+
+    @Test
+    void aServerThatIsCutOffSaysThatItIsBlindAndThenCatchesUp() {
+        TestCluster cluster = new TestCluster(5, 3);
+        List<Sensor> sensors = registerPushing(cluster, 200);
+        View before = new View(cluster, "s2", WEST);
+        Map<String, String> known = Map.copyOf(before.sensors);
+
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(2);
+        assertThat(before.complete).isFalse();
+        View during = new View(cluster, "s2", WEST);
+        assertThat(during.complete).isFalse();
+        push(cluster, sensors.subList(0, 100), 0);
+        cluster.await(
+                cluster.registry().delete(before.sensors.keySet().iterator().next()));
+        cluster.runSeconds(5);
+        assertThat(before.sensors).isEqualTo(known);
+
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+        assertAgreesWithSearch(cluster, before, WEST);
+        assertAgreesWithSearch(cluster, during, WEST);
+    }
+
+    @Test
+    void overlappingWatchesShareOneSearchThatEndsWithTheLastOfThem() {
+        TestCluster cluster = new TestCluster(6, 1);
+        registerPushing(cluster, 40);
+        List<View> views = IntStream.range(0, 30)
+                .mapToObj(n -> new View(cluster, "s0", WEST.withArea(new Area.Circle(51.5 + n * 1e-5, -0.15, 2_500))))
+                .toList();
+        assertThat(cluster.node().watchGroups()).isOne();
+
+        views.forEach(view -> view.watch.cancel());
+        cluster.runSeconds(1);
+
+        assertThat(cluster.node().watchGroups()).isZero();
+    }
+
+    @Test
+    void aWatchThatCannotBeServedIsRefusedByTheParameterAtFault() {
+        TestCluster cluster = new TestCluster(7, 1);
+        registerPushing(cluster, 400);
+        Query all = TestCluster.everything();
+
+        assertThat(new View(cluster, "s0", WEST.withMaxAgeSeconds(179)).ended)
+                .hasMessageStartingWith("max_age_s must be at least 180");
+        assertThat(new View(cluster, "s0", all.withMaxAgeSeconds(200)).ended)
+                .hasMessageStartingWith("max_age_s must be at least 230");
+        assertThat(new View(cluster, "s0", all.withLimit(399)).ended.parameter())
+                .isEqualTo("limit");
+        assertThat(new View(cluster, "s0", Query.of("yak", all.area(), all.range(), Mode.RELIABLE)).ended.parameter())
+                .isEqualTo("kind");
+
+        View full = new View(cluster, "s0", all.withLimit(400));
+        assertThat(full.ended).isNull();
+        put(cluster, pushing("one-more", 51.5, -0.15));
+        cluster.runSeconds(1);
+        assertThat(full.ended.parameter()).isEqualTo("limit");
+    }
+}
