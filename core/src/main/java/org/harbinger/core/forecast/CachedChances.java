@@ -1,5 +1,7 @@
 package org.harbinger.core.forecast;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -9,21 +11,38 @@ import org.harbinger.core.forecast.ModelRows.ModelScratch;
 import org.harbinger.core.search.ForecastTime;
 import org.jspecify.annotations.Nullable;
 
-/** The chances that a shard states in its answers, from one {@link SketchCache} for now and one for later. Any thread may ask. */
+/**
+ * The chances that a shard states in its answers. Most are looked up in a {@link ChanceCache}, of which there is one for now and one for
+ * each later {@link Horizon}. Those that no cached line can be shown to follow are worked out in full.
+ *
+ * <p>Any thread may ask. A line is made and forgotten only under its slot's lock, so none outlives the reading that it came from.
+ * See journal/bounded-chances.md.
+ */
 final class CachedChances {
+    private static final long TIDY_MILLIS = Profile.HOUR_MILLIS;
+
+    /** Beyond this, only the present's columns may grow. */
+    private static final int MOST_BYTES_A_SLOT = 400;
+
     private final Kind kind;
+    private final ModelRows rows;
     private final Latest latest;
     private final Chances chances;
-    private final SketchCache present;
-    private final SketchCache ahead;
+    private final Onset onset;
+    private final ChanceCache present = new ChanceCache(Horizon.PRESENT, this::hasRoom);
     private final RecentEdges asked = new RecentEdges();
+
+    /** The present's, and the later ones once any has been asked. Every reading visits them all. */
+    private volatile List<ChanceCache> caches = List.of(present);
+
+    private long tidiedMillis;
 
     CachedChances(Kind kind, ModelRows rows, Latest latest, Chances chances, Onset onset) {
         this.kind = kind;
+        this.rows = rows;
         this.latest = latest;
         this.chances = chances;
-        present = new SketchCache(rows, latest, chances, new Horizon.Present(chances, onset));
-        ahead = new SketchCache(rows, latest, chances, new Horizon.Ahead(chances));
+        this.onset = onset;
     }
 
     /** As {@link Forecaster#probabilities}. */
@@ -36,23 +55,68 @@ final class CachedChances {
             }
             return;
         }
-        asked.note(edges);
-        cacheFor(time).probabilities(slots, from, to, edges, time, out);
+        ChanceCache cache = cacheFor(time);
+        LineTable table = cache.tableFor(edges, slots, from, to);
+        for (int i = table.lookUp(slots, from, to, edges, time, out);
+                i < to;
+                i = table.lookUp(slots, i + 1, to, edges, time, out)) {
+            out[i] = Float.NaN;
+            if (latest.millis(slots[i]) == Track.NEVER) {
+                continue;
+            }
+            asked.note(edges);
+            synchronized (rows.scratchOf(slots[i])) {
+                FullForecast sensor = load(slots[i], cache.horizon, time);
+                out[i] = sensor == null ? Float.NaN : table.resolve(sensor, edges, time);
+            }
+        }
+    }
+
+    /** Null for a sensor that was never read. Hold the slot's lock. */
+    private @Nullable FullForecast load(int slot, Horizon horizon, ForecastTime time) {
+        ModelScratch scratch = rows.scratchOf(slot);
+        return scratch.loadLast(slot)
+                ? new FullForecast(chances, onset, horizon, scratch, slot, time.nowMillis())
+                : null;
     }
 
     /** As {@link Forecaster#values}. */
     @Nullable
     ValueEstimate values(int slot, ForecastTime time) {
         if (kind.family() != Family.TWO_STATE) {
-            return cacheFor(time).values(slot, time);
+            ChanceCache cache = cacheFor(time);
+            synchronized (rows.scratchOf(slot)) {
+                FullForecast sensor = load(slot, cache.horizon, time);
+                return sensor == null ? null : cache.values(sensor, time);
+            }
         }
         float[] chance = new float[1];
         probabilities(new int[] {slot}, 0, 1, Range.atLeast(1), time, chance);
         return Float.isNaN(chance[0]) ? null : Quantiles.ofTwoStates(chance[0]);
     }
 
-    private SketchCache cacheFor(ForecastTime time) {
-        return time.leadSeconds() == 0 ? present : ahead;
+    private ChanceCache cacheFor(ForecastTime time) {
+        if (time.leadSeconds() == 0) {
+            return present;
+        }
+        for (ChanceCache cache : caches.size() > 1 ? caches : withLaterCaches()) {
+            if (cache.horizon.reaches(time)) {
+                return cache;
+            }
+        }
+        throw new IllegalArgumentException("a forecast " + time.leadSeconds() + " s ahead");
+    }
+
+    private synchronized List<ChanceCache> withLaterCaches() {
+        if (caches.size() == 1) {
+            Stream<ChanceCache> later = Horizon.LATER.stream().map(horizon -> new ChanceCache(horizon, this::hasRoom));
+            caches = Stream.concat(Stream.of(present), later).toList();
+        }
+        return caches;
+    }
+
+    private boolean hasRoom() {
+        return heapBytes() < (long) MOST_BYTES_A_SLOT * rows.slots();
     }
 
     /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */
@@ -61,7 +125,7 @@ final class CachedChances {
         double[] edges = asked.all().clone();
         int count = 0;
         for (double edge : edges) {
-            if (present.wasAsked(scratch, slot, edge) || ahead.wasAsked(scratch, slot, edge)) {
+            if (wasAsked(slot, edge)) {
                 edges[count++] = edge;
             }
         }
@@ -70,25 +134,34 @@ final class CachedChances {
         }
     }
 
+    private boolean wasAsked(int slot, double edge) {
+        for (ChanceCache cache : caches) {
+            if (cache.wasAsked(slot, edge)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The writer's upkeep between readings. Hold no lock. */
     void tidy(long nowMillis) {
         chances.tryLaterTimes(nowMillis, asked.all());
-        present.tidy(nowMillis);
-        ahead.tidy(nowMillis);
+        if (nowMillis - tidiedMillis >= TIDY_MILLIS) {
+            tidiedMillis = nowMillis;
+            caches.forEach(ChanceCache::tidy);
+        }
     }
 
     /** Hold the slot's lock. */
     void forget(int slot) {
-        present.forget(slot);
-        ahead.forget(slot);
+        caches.forEach(cache -> cache.forget(slot));
     }
 
     long heapBytes() {
-        return present.heapBytes() + ahead.heapBytes();
+        return caches.stream().mapToLong(ChanceCache::heapBytes).sum();
     }
 
     void clear() {
-        present.clear();
-        ahead.clear();
+        caches.forEach(ChanceCache::clear);
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -21,6 +22,11 @@ record Edges(double low, double high, boolean hasLow, boolean hasHigh) {
 
     private static boolean isInside(Kind kind, double edge) {
         return edge > kind.min() && edge <= kind.max();
+    }
+
+    /** The chance that an answer states for the range, given the chance of being at least at each edge that is inside. */
+    float chance(Double2FloatFunction atLeast) {
+        return Chances.doubted((hasLow ? atLeast.get(low) : 1) - (hasHigh ? atLeast.get(high) : 0));
     }
 
     /** The lower of the edges that are inside. There must be one. */

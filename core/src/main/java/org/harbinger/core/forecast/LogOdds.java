@@ -3,7 +3,7 @@ package org.harbinger.core.forecast;
 /** A chance as one of about 4,000 levels, which are evenly spaced in its log odds. A small risk thus keeps its precision. */
 final class LogOdds {
     static final int BITS = 12;
-    /** The level of one half. It and {@link #CERTAIN} are multiples of eight, so they survive the loss of three bits. */
+    /** The level of one half. */
     static final int EVEN = 2040;
 
     static final int CERTAIN = 2 * EVEN;

@@ -8,7 +8,9 @@ import org.harbinger.core.search.ForecastTime;
 
 /** The models of a shard's sensors, each with its current curve, packed in pages of bytes. */
 final class ModelRows {
-    private static final int PAGE_SLOTS = 256;
+    /** The slots of a page share a lock. */
+    static final int PAGE_SLOTS = 256;
+
     private static final int SCRATCHES = 8;
     private static final int NO_CURVE = -1;
 

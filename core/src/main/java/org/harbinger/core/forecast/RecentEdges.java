@@ -25,10 +25,6 @@ final class RecentEdges {
         edges = next;
     }
 
-    void clear() {
-        edges = new double[0];
-    }
-
     /** The caller must not change it. */
     double[] all() {
         return edges;

@@ -1,35 +1,40 @@
 package org.harbinger.core.forecast;
 
+import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
+import org.harbinger.api.ValueEstimate;
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 
 /**
- * One sensor's forecast at a few edges and times: for each, the {@link LogOdds} level of being at least that high. The points are
- * in order along the {@link Axis}. For one thread at a time.
- *
- * <p>A sketch starts with only the edges that were asked about. Once those are too many, it is <em>traced</em>: the points are
- * placed so that straight lines between them follow the whole distribution, and it then answers for any edge.
+ * One sensor's whole distribution, as {@link ChanceLine}s at a few points along the {@link Axis}. The points are placed so that the log
+ * odds run nearly straight between them, so it answers for any edge. For one thread at a time.
  */
-final class Sketch {
+final class Sketch implements FullForecast.Lines {
     /** Tracing tries this many points before {@link #thin} keeps the best. */
     static final int TRACED_POINTS = 32;
 
-    static final int MOST_TIMES = Curve.KNOTS;
+    static final int KEPT_POINTS = 16;
     static final int LARGEST_UNIT_EXPONENT = 63;
+
+    // The two times, which are the ends of the lines.
+    private static final int START = 0;
+    private static final int END = 1;
 
     final int[] positions = new int[TRACED_POINTS];
     /** By time, and then by point. */
-    final int[][] levels = new int[MOST_TIMES][TRACED_POINTS];
+    final int[][] levels = new int[2][TRACED_POINTS];
 
     int size;
-    boolean traced;
     double lastValue;
     /** The axis's unit is two to this power. */
     int unitExponent;
 
     final Kind kind;
+    /** A bit for each point from which, up to the next, the sketch may be too far from the forecast. */
+    private int strays;
+
     /** Scratch: how much it would help to split the gap after each point, or how much it would hurt to drop the point. */
     private final float[] merits = new float[TRACED_POINTS];
 
@@ -43,7 +48,7 @@ final class Sketch {
         int least = kind.family() == Family.CONTINUOUS ? -LARGEST_UNIT_EXPONENT : 2;
         unitExponent = Math.clamp(Math.getExponent(swing) + 2L, least, LARGEST_UNIT_EXPONENT);
         size = 0;
-        traced = false;
+        strays = 0;
     }
 
     static float powerOfTwo(int exponent) {
@@ -68,18 +73,8 @@ final class Sketch {
         return kind.family() == Family.CONTINUOUS ? Math.nextUp(value) : Math.floor(value) + 1;
     }
 
-    /** Whether it can give the chance at an edge. */
-    boolean covers(double edge) {
-        return traced || pointOf(edge) >= 0;
-    }
-
-    /** Negative if the edge has no point. */
-    int pointOf(double edge) {
-        return Arrays.binarySearch(positions, 0, size, positionOf(edge));
-    }
-
-    /** Gives an edge a point unless it has one, and returns the point. The caller sets its levels at that many times. */
-    int add(double edge, int times) {
+    /** Gives an edge a point unless it has one, and returns the point. The caller sets its levels. */
+    private int add(double edge) {
         int position = positionOf(edge);
         int found = Arrays.binarySearch(positions, 0, size, position);
         if (found >= 0) {
@@ -87,8 +82,8 @@ final class Sketch {
         }
         int point = -found - 1;
         System.arraycopy(positions, point, positions, point + 1, size - point);
-        for (int time = 0; time < times; time++) {
-            System.arraycopy(levels[time], point, levels[time], point + 1, size - point);
+        for (int[] row : levels) {
+            System.arraycopy(row, point, row, point + 1, size - point);
         }
         positions[point] = position;
         size++;
@@ -96,7 +91,7 @@ final class Sketch {
     }
 
     /** Sets every point's level at one time. */
-    void measure(int time, Double2FloatFunction atLeast) {
+    private void measure(int time, Double2FloatFunction atLeast) {
         int most = LogOdds.CERTAIN;
         for (int point = 0; point < size; point++) {
             most = most == 0 ? 0 : Math.min(most, LogOdds.level(atLeast.get(edgeAt(positions[point]))));
@@ -104,24 +99,29 @@ final class Sketch {
         }
     }
 
-    /**
-     * Sets one point's level, and holds it between its neighbours'. Those may come from an earlier state of the model, and a range
-     * must not be less likely than a part of it.
-     */
-    void measure(int time, int point, Double2FloatFunction atLeast) {
+    /** Sets one point's level, and holds it between its neighbours'. */
+    private void measure(int time, int point, Double2FloatFunction atLeast) {
         int[] row = levels[time];
         int level = LogOdds.level(atLeast.get(edgeAt(positions[point])));
         row[point] =
                 Math.clamp(level, point + 1 < size ? row[point + 1] : 0, point > 0 ? row[point - 1] : LogOdds.CERTAIN);
     }
 
+    /** Replaces the points with those that best follow a sensor's forecast. */
+    void trace(FullForecast sensor, Timing timing) {
+        clear(sensor.scratch.track.value, sensor.scratch.curve.unit);
+        outline(sensor.highest());
+        refine(END, TRACED_POINTS, sensor.at(timing, sensor.spanSeconds(timing)));
+        measure(START, sensor.at(timing, 0));
+        thin();
+    }
+
     /** Begins to trace, with the points where the chance may jump: at each end of the values, and on each side of the last. */
     void outline(double highest) {
         size = 0;
-        traced = true;
         double lowest = after(kind.min());
         for (double edge : new double[] {lowest, lastValue, after(lastValue), highest}) {
-            add(Math.max(lowest, Math.min(edge, highest)), 0);
+            add(Math.max(lowest, Math.min(edge, highest)));
         }
     }
 
@@ -146,7 +146,7 @@ final class Sketch {
                 continue;
             }
             System.arraycopy(merits, widest, merits, widest + 1, size - 1 - widest);
-            measure(time, add(middle, time + 1), atLeast);
+            measure(time, add(middle), atLeast);
             merits[widest] = fallAfter(time, widest);
             merits[widest + 1] = fallAfter(time, widest + 1);
         }
@@ -163,13 +163,13 @@ final class Sketch {
         return 1 / (1 + Maths.square((level - LogOdds.EVEN) / LogOdds.LEVELS_PER_UNIT) / 5);
     }
 
-    /** Drops, one by one, the point that a straight line can best replace at all of some times (Visvalingam's method). */
-    void thin(int points, int times) {
+    /** Drops, one by one, the point that a straight line can best replace at both times (Visvalingam's method). */
+    private void thin() {
         long kept = (1L << size) - 1;
         for (int point = 1; point + 1 < size; point++) {
-            merits[point] = errorWithout(point, kept, times);
+            merits[point] = errorWithout(point, kept);
         }
-        while (Long.bitCount(kept) > points) {
+        while (Long.bitCount(kept) > KEPT_POINTS) {
             int least = 1;
             for (int point = 2; point + 1 < size; point++) {
                 least = merits[point] < merits[least] ? point : least;
@@ -178,28 +178,27 @@ final class Sketch {
             merits[least] = Float.POSITIVE_INFINITY;
             for (int point : new int[] {keptBefore(least, kept), keptAfter(least, kept)}) {
                 if (point > 0 && point + 1 < size) {
-                    merits[point] = errorWithout(point, kept, times);
+                    merits[point] = errorWithout(point, kept);
                 }
             }
         }
         for (size = 0; kept != 0; size++, kept &= kept - 1) {
             int point = Long.numberOfTrailingZeros(kept);
             positions[size] = positions[point];
-            for (int time = 0; time < times; time++) {
-                levels[time][size] = levels[time][point];
+            for (int[] row : levels) {
+                row[size] = row[point];
             }
         }
     }
 
     /** The worst error of the line between a point's neighbours, at it and at the points that were dropped beside it. */
-    private float errorWithout(int point, long kept, int times) {
+    private float errorWithout(int point, long kept) {
         int from = keptBefore(point, kept);
         int to = keptAfter(point, kept);
         float worst = 0;
         for (int passed = from + 1; passed < to; passed++) {
             float along = (float) (positions[passed] - positions[from]) / (positions[to] - positions[from]);
-            for (int time = 0; time < times; time++) {
-                int[] row = levels[time];
+            for (int[] row : levels) {
                 float line = row[from] + along * (row[to] - row[from]);
                 int nearer =
                         Math.clamp(LogOdds.EVEN, Math.min((int) line, row[passed]), Math.max((int) line, row[passed]));
@@ -215,5 +214,87 @@ final class Sketch {
 
     private static int keptAfter(int point, long kept) {
         return Long.numberOfTrailingZeros(kept & (-2L << point));
+    }
+
+    /** Checks each point's line through time, and each gap between two points at both times, and marks the gaps that fail. */
+    void markStrays(FullForecast sensor, Timing timing) {
+        for (int point = 0; point < size; point++) {
+            float start = LogOdds.chance(levels[START][point]);
+            float end = LogOdds.chance(levels[END][point]);
+            if (!sensor.isFollowedBy(line(point), edge(point), timing, start, end)) {
+                strays |= (0b11 << point) >> 1;
+            }
+        }
+        for (int time = START; time <= END; time++) {
+            Double2FloatFunction atLeast = sensor.at(timing, (long) time * sensor.spanSeconds(timing));
+            for (int point = 0; point + 1 < size; point++) {
+                if ((strays & 1 << point) == 0 && !followsInGap(time, point, atLeast)) {
+                    strays |= 1 << point;
+                }
+            }
+        }
+    }
+
+    private boolean followsInGap(int time, int point, Double2FloatFunction atLeast) {
+        int from = positions[point];
+        int to = positions[point + 1];
+        float atFrom = LogOdds.chance(levels[time][point]);
+        float atTo = LogOdds.chance(levels[time][point + 1]);
+        Long2FloatFunction byPosition = position ->
+                ChanceLine.chance(between(line(point), line(point + 1), (int) position - from, to - from), time);
+        if (kind.family() == Family.CONTINUOUS) {
+            // The chance jumps just above the last value, but no edge lies inside that gap.
+            boolean empty = from == Axis.LAST_VALUE && to == from + 1;
+            return ChanceLine.follows(
+                    byPosition, position -> atLeast.get(edgeAt((int) position)), from, atFrom, to, atTo, empty);
+        }
+        return ChanceLine.follows(
+                count -> byPosition.get(Math.clamp(positionOf((double) count), from, to)),
+                count -> atLeast.get((double) count),
+                (long) edge(point),
+                atFrom,
+                (long) edge(point + 1),
+                atTo,
+                true);
+    }
+
+    /** The line so many positions into the gap between two points. It strays if the first does. */
+    static int between(int line, int nextLine, int positionsIn, int gap) {
+        int along = (int) (65_536f * positionsIn / gap);
+        int startFall = ((ChanceLine.startLevel(line) - ChanceLine.startLevel(nextLine)) * along + 32_768) >> 16;
+        int endFall = ((ChanceLine.endLevel(line) - ChanceLine.endLevel(nextLine)) * along + 32_768) >> 16;
+        return line - ChanceLine.of(startFall, endFall);
+    }
+
+    /** Adds a stored point after the others. */
+    void append(int position, int line) {
+        positions[size] = position;
+        levels[START][size] = ChanceLine.startLevel(line);
+        levels[END][size] = ChanceLine.endLevel(line);
+        strays |= (line & ChanceLine.STRAYS) == 0 ? 0 : 1 << size;
+        size++;
+    }
+
+    /** The estimate at a part of the way from the start to the end. That overwrites the levels at the start. */
+    ValueEstimate values(float along) {
+        for (int point = 0; point < size; point++) {
+            levels[START][point] = LogOdds.level(ChanceLine.chance(line(point), along));
+        }
+        return Quantiles.of(this);
+    }
+
+    @Override
+    public int count() {
+        return size;
+    }
+
+    @Override
+    public double edge(int point) {
+        return edgeAt(positions[point]);
+    }
+
+    @Override
+    public int line(int point) {
+        return ChanceLine.of(levels[START][point], levels[END][point]) | ((strays >> point) & 1) * ChanceLine.STRAYS;
     }
 }

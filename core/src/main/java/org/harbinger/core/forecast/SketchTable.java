@@ -3,195 +3,239 @@ package org.harbinger.core.forecast;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.harbinger.api.ValueEstimate;
+import org.harbinger.core.search.ForecastTime;
 
 /**
- * A packed {@link Sketch} for each slot, from which any thread may look up a chance with no lock.
+ * A packed {@link Sketch} for each slot. It serves estimates, and the edges for which {@link EdgeColumns} has no room, such as those
+ * of a slider.
  *
- * <p>A row is a header, each point's levels, and whatever says where the points are. The header holds the {@link Timing}, and is a
- * sequence lock: a look-up counts only if the header is the same after it as before. All else needs the slot's lock.
+ * <p>A row is a header, the last value, and each point's position and line. The header is a sequence lock: a look-up counts only if
+ * the header is the same after it as before.
  */
-abstract sealed class SketchTable permits FewEdgesTable, AnyEdgeTable {
-    // The header's fields, from the lowest bit up.
-    private static final int CLOCK_MASK = (1 << 26) - 1;
-    private static final int LIFE_AT = 26;
-    private static final int STEP_AT = 34;
-    private static final int UNIT_AT = 42;
-    static final long TRACED = 1L << 49;
-    private static final long VERSION = 1L << 50;
+final class SketchTable implements LineTable {
+    /** A sketch is made once a sensor has been asked this often in one life, if at that rate enough queries will use it. */
+    private static final int LEAST_ASKS = 4;
 
-    /** Two levels take half a word. Seven fill one, and give up their lowest bits for that. */
-    private static final int SHORT_LEVEL_BITS = Long.SIZE / Sketch.MOST_TIMES;
+    private static final int QUERIES_TO_REPAY = 12;
 
+    // The header's fields above its timing.
+    private static final int UNIT_AT = Timing.BITS;
+    private static final int ASKS_AT = UNIT_AT + 7;
+    private static final int MOST_ASKS = 15;
+    private static final long TRACED = 1L << (ASKS_AT + 4);
+    private static final long CHECKED = TRACED << 1;
+    private static final long VERSION = CHECKED << 1;
+
+    // The words of a row, after its header. Positions lie four to a word, and lines two.
+    private static final int LAST_VALUE_AT = 1;
+    private static final int POSITIONS_AT = 2;
+    private static final int LINES_AT = POSITIONS_AT + Sketch.KEPT_POINTS / 4;
+    private static final int ROW_WORDS = LINES_AT + Sketch.KEPT_POINTS / 2;
+
+    private static final long LANES = 0x0001_0001_0001_0001L;
+    private static final long LANE_TOPS = LANES << 15;
     private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
-    final int slots;
-    /** Two, or {@link Sketch#MOST_TIMES}. */
-    final int times;
+    private final Horizon horizon;
+    private final SlotPages pages;
+    private volatile boolean updatedLately;
 
-    final int rowWords;
-    final long[] words;
-
-    /** A row has so many words besides its header and its levels. */
-    SketchTable(int slots, int times, int points, int otherWords) {
-        this.slots = slots;
-        this.times = times;
-        rowWords = 1 + otherWords + (times > 2 ? points : Math.ceilDiv(points, 2));
-        words = new long[slots * rowWords];
+    SketchTable(Horizon horizon, BooleanSupplier mayGrow) {
+        this.horizon = horizon;
+        this.pages = new SlotPages(mayGrow);
     }
 
-    /**
-     * Sets {@code out[i]} to the chance that {@code slots[i]} is between some edges, until it comes to a slot whose row cannot say.
-     *
-     * @return the index of that slot, or {@code to}
-     */
-    abstract int lookUp(int[] slots, int from, int to, Edges edges, long nowMillis, int leadSeconds, float[] out);
-
-    /** Whether its rows have room for some edges. */
-    abstract boolean holds(Edges edges);
-
-    /** An empty table of that many slots, which holds some edges as well as all that this one holds. */
-    abstract SketchTable emptyFor(int slots, Edges edges);
-
-    /** How many different edges it has room for. */
-    abstract int edgeCapacity();
-
-    abstract void readPoints(int row, Sketch into);
-
-    abstract void writePoints(int row, Sketch sketch);
-
-    /** Whether a slot's row was written since it was last forgotten. */
-    final boolean has(int slot) {
-        return slot < slots && lifeOf(words[slot * rowWords]) > 0;
+    /** Whether no row has been written since the last call. */
+    boolean isIdle() {
+        boolean idle = !updatedLately;
+        updatedLately = false;
+        return idle;
     }
 
-    /** The timing of a row that it {@link #has}. Only the second of its start is kept, and the rest is taken from the present. */
-    final Timing timing(int slot, long nowMillis) {
-        long header = words[slot * rowWords];
-        return new Timing(nowMillis - 1000L * elapsed(header, secondOf(nowMillis)), stepOf(header), lifeOf(header));
+    @Override
+    public int lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
+        boolean hasLow = asked.hasLow();
+        double first = asked.first();
+        double last = asked.last();
+        int second = Timing.secondOf(time.nowMillis());
+        int offset = horizon.offsetSeconds(time);
+        int width = horizon.widthSeconds();
+        for (int i = from; i < to; i++) {
+            long[] page = pages.of(slots[i]);
+            int row = rowOf(slots[i]);
+            long header = headerIn(page, slots[i]);
+            int elapsed = Timing.elapsed(header, second);
+            if (elapsed >= Timing.lifeOf(header) || (header & CHECKED) == 0) {
+                return i;
+            }
+            int line = lineAt(page, row, header, first);
+            int upper = last == first ? 0 : lineAt(page, row, header, last);
+            VarHandle.loadLoadFence();
+            if (((line | upper) & ChanceLine.STRAYS) != 0 || page[row] != header) {
+                return i;
+            }
+            float along = (float) (elapsed + offset) / (Timing.straightOf(header) + width);
+            float chance = ChanceLine.chance(line, along) - ChanceLine.chance(upper, along);
+            out[i] = ChanceLine.doubted(hasLow ? chance : 1 - chance);
+        }
+        return to;
     }
 
-    /** Unpacks a row that it {@link #has} into a sketch that was cleared for the same sensor. */
-    final void read(int slot, Sketch into) {
-        int row = slot * rowWords;
-        into.traced = (words[row] & TRACED) != 0;
-        into.unitExponent = unitExponentOf(words[row]);
-        readPoints(row, into);
+    private static int rowOf(int slot) {
+        return SlotPages.indexInPage(slot) * ROW_WORDS;
     }
 
-    final void write(int slot, Sketch sketch, Timing timing) {
-        int row = slot * rowWords;
-        forget(slot);
-        VarHandle.storeStoreFence();
-        Arrays.fill(words, row + 1, row + rowWords, 0);
-        writePoints(row, sketch);
-        long header = secondOf(timing.startMillis())
-                | (long) timing.lifeSeconds() << LIFE_AT
-                | (long) timing.stepSeconds() << STEP_AT
-                | (long) (sketch.unitExponent + Sketch.LARGEST_UNIT_EXPONENT) << UNIT_AT
-                | (sketch.traced ? TRACED : 0);
-        WORD.setRelease(words, row, header + words[row] + VERSION);
+    private static long headerIn(long[] page, int slot) {
+        return page.length == 0 ? 0 : (long) WORD.getAcquire(page, rowOf(slot));
+    }
+
+    private static int lineAt(long[] page, int row, long header, double edge) {
+        double change = edge - Double.longBitsToDouble(page[row + LAST_VALUE_AT]);
+        int position = Axis.position(change, Sketch.powerOfTwo(-unitExponentOf(header)));
+        // Compares four positions at once. A lane keeps its top bit unless its position is the greater.
+        long lanes = position * LANES | LANE_TOPS;
+        int reached = 0;
+        for (int word = POSITIONS_AT; word < LINES_AT; word++) {
+            reached += Long.bitCount((lanes - page[row + word]) & LANE_TOPS);
+        }
+        int point = Math.max(0, reached - 1);
+        int line = lineOf(page, row, point);
+        int start = positionOf(page, row, point);
+        if (position == start) {
+            // The edge may lie just before the point, and have been rounded up to it.
+            return line | (lineOf(page, row, Math.max(0, point - 1)) & ChanceLine.STRAYS);
+        }
+        int next = Math.min(point + 1, Sketch.KEPT_POINTS - 1);
+        int end = positionOf(page, row, next);
+        if (end == Axis.NOWHERE || end <= start) {
+            return 0; // No value reaches it.
+        }
+        return Sketch.between(line, lineOf(page, row, next), position - start, end - start);
+    }
+
+    private static int positionOf(long[] page, int row, int point) {
+        return (int) (page[row + POSITIONS_AT + (point >> 2)] >>> (point * Short.SIZE)) & 0xFFFF;
+    }
+
+    private static int lineOf(long[] page, int row, int point) {
+        return (int) (page[row + LINES_AT + (point >> 1)] >>> (point * Integer.SIZE));
+    }
+
+    private static int unitExponentOf(long header) {
+        return ((int) (header >>> UNIT_AT) & 0x7F) - Sketch.LARGEST_UNIT_EXPONENT;
+    }
+
+    @Override
+    public float resolve(FullForecast sensor, Edges asked, ForecastTime time) {
+        Row row = new Row(sensor);
+        row.asks = Math.min(MOST_ASKS, row.asks + 1);
+        if (row.page.length > 0 && (row.state & CHECKED) == 0 && row.isWorthASketch()) {
+            row.sketch.trace(sensor, row.timing);
+            row.sketch.markStrays(sensor, row.timing);
+            row.state = TRACED | CHECKED;
+        }
+        row.store();
+        float[] chance = new float[1];
+        return lookUp(new int[] {sensor.slot}, 0, 1, asked, time, chance) == 1 ? chance[0] : asked.chance(sensor.at(time));
+    }
+
+    /** As {@link Forecaster#values}. Hold the slot's lock. */
+    ValueEstimate values(FullForecast sensor, ForecastTime time) {
+        Row row = new Row(sensor);
+        if (row.state == 0) {
+            row.sketch.trace(sensor, row.timing);
+            row.state = TRACED;
+        }
+        row.store();
+        int seconds = row.timing.elapsedSeconds(sensor.nowMillis) + horizon.offsetSeconds(time);
+        return row.sketch.values((float) seconds / sensor.spanSeconds(row.timing));
     }
 
     /** Empties a row, and keeps its version. */
-    final void forget(int slot) {
-        if (slot < slots) {
-            WORD.setOpaque(words, slot * rowWords, words[slot * rowWords] & -VERSION);
+    @Override
+    public void forget(int slot) {
+        long[] page = pages.of(slot);
+        if (page.length > 0) {
+            WORD.setOpaque(page, rowOf(slot), page[rowOf(slot)] & -VERSION);
         }
     }
 
-    /** Stores a sketch's point at an index among the levels that begin at a word. */
-    final void putLevels(int first, int index, Sketch sketch, int point) {
-        int bits = times > 2 ? SHORT_LEVEL_BITS : LogOdds.BITS;
-        int dropped = LogOdds.BITS - bits;
-        long packed = 0;
-        for (int time = 0; time < times; time++) {
-            packed |= (long) ((sketch.levels[time][point] + ((1 << dropped) >> 1)) >> dropped) << (bits * time);
+    @Override
+    public boolean wasAsked(int slot, double edge) {
+        return Timing.straightOf(headerIn(pages.of(slot), slot)) > 0;
+    }
+
+    @Override
+    public long heapBytes() {
+        return pages.heapBytes();
+    }
+
+    /** One sensor's row, unpacked. If it had run out, it has a new timing and no sketch. */
+    private final class Row {
+        private final FullForecast sensor;
+        private final Sketch sketch;
+
+        /** Empty if there is no room to keep the row. */
+        private final long[] page;
+
+        private final int row;
+        private Timing timing;
+        private long state;
+        private int asks;
+
+        Row(FullForecast sensor) {
+            this.sensor = sensor;
+            sketch = sensor.scratch.sketch;
+            page = pages.reserve(sensor.slot, SlotPages.SLOTS * ROW_WORDS);
+            row = rowOf(sensor.slot);
+            long header = headerIn(page, sensor.slot);
+            sketch.clear(sensor.scratch.track.value, 1);
+            if ((header & TRACED) != 0) {
+                sketch.unitExponent = unitExponentOf(header);
+                for (int point = 0; point < Sketch.KEPT_POINTS && positionOf(page, row, point) != Axis.NOWHERE; point++) {
+                    sketch.append(positionOf(page, row, point), lineOf(page, row, point));
+                }
+            }
+            timing = sensor.prolonged(Timing.of(header, sensor.nowMillis), sketch);
+            if (timing.covers(sensor.nowMillis)) {
+                state = header & (TRACED | CHECKED);
+                asks = (int) (header >>> ASKS_AT) & MOST_ASKS;
+            } else {
+                timing = sensor.newTiming();
+                sketch.size = 0;
+            }
         }
-        if (times > 2) {
-            words[first + index] = packed | Long.MIN_VALUE;
-        } else {
-            words[first + (index >> 1)] |= (packed | 1L << 31) << (index << 5);
+
+        boolean isWorthASketch() {
+            int elapsed = timing.elapsedSeconds(sensor.nowMillis);
+            return asks >= LEAST_ASKS
+                    && asks * (timing.straightSeconds() - elapsed) >= QUERIES_TO_REPAY * (1 + elapsed);
         }
-    }
 
-    /** The reverse of {@link #putLevels}. */
-    final void getLevels(int first, int index, Sketch sketch, int point) {
-        for (int time = 0; time + 1 < times; time++) {
-            int pair = levelPair(words, first, index, time, times > 2);
-            sketch.levels[time][point] = earlier(pair);
-            sketch.levels[time + 1][point] = later(pair);
+        void store() {
+            long header = sensor.shortened(timing, sketch).header()
+                    | (long) (sketch.unitExponent + Sketch.LARGEST_UNIT_EXPONENT) << UNIT_AT
+                    | (long) asks << ASKS_AT
+                    | state;
+            if (page.length == 0 || header == (page[row] & (VERSION - 1))) {
+                return;
+            }
+            forget(sensor.slot);
+            VarHandle.storeStoreFence();
+            Arrays.fill(page, row + 1, row + ROW_WORDS, 0);
+            page[row + LAST_VALUE_AT] = Double.doubleToRawLongBits(sketch.lastValue);
+            for (int point = 0; point < Sketch.KEPT_POINTS; point++) {
+                long position = point < sketch.size ? sketch.positions[point] : Axis.NOWHERE;
+                long line = point < sketch.size ? sketch.line(point) : 0;
+                page[row + POSITIONS_AT + (point >> 2)] |= position << (point * Short.SIZE);
+                page[row + LINES_AT + (point >> 1)] |= line << (point * Integer.SIZE);
+            }
+            WORD.setRelease(page, row, header + page[row] + VERSION);
+            if (!updatedLately) {
+                updatedLately = true;
+            }
         }
-    }
-
-    // The rest is static, since a look-up's fences would have each field loaded again for every row.
-
-    static long header(long[] words, int row) {
-        return row < words.length ? (long) WORD.getAcquire(words, row) : 0;
-    }
-
-    static boolean hasChanged(long[] words, int row, long header) {
-        VarHandle.loadLoadFence();
-        return words[row] != header;
-    }
-
-    /** The levels that were put at an index, for a time and the next. The result is negative unless none were. */
-    static int levelPair(long[] words, int first, int index, int time, boolean manyTimes) {
-        if (!manyTimes) {
-            return (int) (words[first + (index >> 1)] >>> (index << 5));
-        }
-        long packed = words[first + index];
-        int mask = (1 << SHORT_LEVEL_BITS) - 1;
-        int both = (int) (packed >>> (SHORT_LEVEL_BITS * time));
-        int spread = (both & mask) | ((both >> SHORT_LEVEL_BITS) & mask) << LogOdds.BITS;
-        return spread << (LogOdds.BITS - SHORT_LEVEL_BITS) | (int) (packed >>> 63) << 31;
-    }
-
-    static int earlier(int pair) {
-        return pair & ((1 << LogOdds.BITS) - 1);
-    }
-
-    static int later(int pair) {
-        return earlier(pair >> LogOdds.BITS);
-    }
-
-    /** The time that begins the span which holds a moment, so many steps after the start. */
-    static int timeBefore(float steps, boolean manyTimes) {
-        return manyTimes
-                ? Math.min(Sketch.MOST_TIMES - 2, Integer.SIZE - Integer.numberOfLeadingZeros((int) steps))
-                : 0;
-    }
-
-    /** The chance at a moment, from the levels of the times around it. */
-    static float chance(int pair, int time, float steps) {
-        float before = LogOdds.chance(earlier(pair));
-        float along = time == 0 ? steps : steps * Sketch.powerOfTwo(1 - time) - 1;
-        return before + along * (LogOdds.chance(later(pair)) - before);
-    }
-
-    /** As {@link Chances#doubted}, but not for NaN. It has no branch, since one here is mispredicted at the end of a long chain. */
-    static float doubted(float chance) {
-        int least = Float.floatToRawIntBits(Forecaster.LEAST_DOUBT);
-        int most = Float.floatToRawIntBits(1 - Forecaster.LEAST_DOUBT);
-        return Float.intBitsToFloat(Math.min(Math.max(Float.floatToRawIntBits(chance), least), most));
-    }
-
-    static int secondOf(long timeMillis) {
-        return (int) Math.floorDiv(timeMillis, 1000) & CLOCK_MASK;
-    }
-
-    static int elapsed(long header, int second) {
-        return (second - (int) header) & CLOCK_MASK;
-    }
-
-    static int lifeOf(long header) {
-        return (int) (header >>> LIFE_AT) & 0xFF;
-    }
-
-    static int stepOf(long header) {
-        return (int) (header >>> STEP_AT) & 0xFF;
-    }
-
-    static int unitExponentOf(long header) {
-        return ((int) (header >>> UNIT_AT) & 0x7F) - Sketch.LARGEST_UNIT_EXPONENT;
     }
 }

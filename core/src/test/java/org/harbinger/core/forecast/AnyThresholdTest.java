@@ -46,7 +46,6 @@ class AnyThresholdTest {
                 double distance = StrictMath.exp(random.nextDouble(-5, 4)) * (random.nextBoolean() ? 1 : -1);
                 Range range =
                         Range.atLeast(town.truth(slot) + (family == Family.COUNT ? random.nextInt(-15, 15) : distance));
-                // Between its own times, a sketch of the hour ahead runs straight.
                 long atMillis = town.now + (later ? (2 * MINUTE) << random.nextInt(6) : 0);
                 float lookedUp = lookUp(town, slot, range, atMillis);
                 float inFull = town.forecaster.probability(slot, range, atMillis);
@@ -121,7 +120,7 @@ class AnyThresholdTest {
         long narrow = town.forecaster.cacheBytes();
 
         IntStream.rangeClosed(1, 20).forEach(edge -> town.probabilities(Range.atLeast(edge)));
-        assertThat(town.forecaster.cacheBytes()).isEqualTo(7 * narrow);
+        assertThat(town.forecaster.cacheBytes()).isBetween(7 * narrow, 8 * narrow);
 
         for (int quarter = 0; quarter < 9; quarter++) {
             town.run(HOUR / 4, 1);

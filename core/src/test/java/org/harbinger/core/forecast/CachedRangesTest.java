@@ -28,7 +28,7 @@ class CachedRangesTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
     void soItIsWithMoreEdgesThanASketchHasPoints(int seed) {
-        assertThat(worstReversal(seed, 2 * AnyEdgeTable.POINTS)).isLessThan(0.01f);
+        assertThat(worstReversal(seed, 2 * Sketch.KEPT_POINTS)).isLessThan(0.01f);
     }
 
     private float worstReversal(int seed, int edges) {

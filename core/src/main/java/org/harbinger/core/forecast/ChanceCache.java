@@ -1,0 +1,71 @@
+package org.harbinger.core.forecast;
+
+import java.util.function.BooleanSupplier;
+import org.harbinger.api.ValueEstimate;
+import org.harbinger.core.search.ForecastTime;
+
+/** A shard's two {@link LineTable}s for one {@link Horizon}. Any thread. */
+final class ChanceCache {
+    final Horizon horizon;
+
+    private final BooleanSupplier hasRoom;
+    private volatile EdgeColumns columns;
+    private volatile SketchTable sketches;
+
+    ChanceCache(Horizon horizon, BooleanSupplier hasRoom) {
+        this.horizon = horizon;
+        this.hasRoom = hasRoom;
+        columns = newColumns();
+        sketches = new SketchTable(horizon, hasRoom);
+    }
+
+    /** Nearly every query needs the present's columns, so rarer queries must not be able to take their room. */
+    private EdgeColumns newColumns() {
+        return new EdgeColumns(horizon, horizon.isPresent() ? () -> true : hasRoom);
+    }
+
+    /** The table that serves some edges. It starts loading the lines of the slots that are about to be looked up. */
+    LineTable tableFor(Edges edges, int[] slots, int from, int to) {
+        EdgeColumns current = columns;
+        if (!current.admit(edges)) {
+            return sketches;
+        }
+        current.prefetch(slots, from, to, edges);
+        return current;
+    }
+
+    // The next three need the slot's lock.
+
+    ValueEstimate values(FullForecast sensor, ForecastTime time) {
+        return sketches.values(sensor, time);
+    }
+
+    boolean wasAsked(int slot, double edge) {
+        return columns.wasAsked(slot, edge) || sketches.wasAsked(slot, edge);
+    }
+
+    void forget(int slot) {
+        columns.forget(slot);
+        sketches.forget(slot);
+    }
+
+    /** Gives up a table that is larger than the queries since the last call needed. Writer thread only. */
+    void tidy() {
+        if (columns.hasIdleColumns()) {
+            columns = newColumns();
+        }
+        if (sketches.isIdle()) {
+            sketches = new SketchTable(horizon, hasRoom);
+        }
+    }
+
+    /** Writer thread only. */
+    void clear() {
+        columns = newColumns();
+        sketches = new SketchTable(horizon, hasRoom);
+    }
+
+    long heapBytes() {
+        return columns.heapBytes() + sketches.heapBytes();
+    }
+}

@@ -1,0 +1,344 @@
+package org.harbinger.core.forecast;
+
+import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.harbinger.api.Prefetch;
+import org.harbinger.core.search.ForecastTime;
+
+/**
+ * A column of {@link ChanceLine}s for each of the first edges that a shard is asked about. Apps offer their users a list of thresholds,
+ * so nearly every query finds its edges here. A look-up then reads twelve bytes a sensor, however many edges there are.
+ *
+ * <p>A page has a header for each slot, and then the columns. A header and the lines that were made for it carry the same
+ * <em>generation</em>. A reader that finds two of one generation has a matching pair, so it needs no lock and no fence.
+ */
+final class EdgeColumns implements LineTable {
+    static final int MOST_EDGES = 64;
+
+    /** Loading a sensor's model costs about as much as making this many lines. */
+    private static final int LINES_PER_LOAD = 8;
+
+    private static final int GENERATIONS = (1 << (Integer.SIZE - ChanceLine.BITS)) - 1;
+    private static final int COLUMN_WORDS = SlotPages.SLOTS / 2;
+
+    /** Stands for a line that has run out. No header has its generation, which is 0. */
+    private static final int ASKED_EARLIER = 1;
+
+    private final Horizon horizon;
+    private final SlotPages pages;
+
+    /** By column. It only grows. */
+    private volatile double[] edges = {};
+
+    // A bit for each column. A race may lose one until its edge is asked again.
+    private long askedLately;
+    private long askedAgain;
+
+    EdgeColumns(Horizon horizon, BooleanSupplier mayGrow) {
+        this.horizon = horizon;
+        this.pages = new SlotPages(mayGrow);
+    }
+
+    /** Notes that some edges are asked about, and gives them columns. False if there are too few left. */
+    boolean admit(Edges asked) {
+        return admit(asked.first()) && (asked.last() == asked.first() || admit(asked.last()));
+    }
+
+    private boolean admit(double edge) {
+        int known = columnOf(edge);
+        int column = known >= 0 || edges.length == MOST_EDGES ? known : add(edge);
+        // Only when they change, since a store would take the cache line away from the other cores.
+        if (column >= 0 && (askedLately & askedAgain & 1L << column) == 0) {
+            askedLately |= 1L << column;
+            askedAgain |= known >= 0 ? 1L << column : 0;
+        }
+        return column >= 0;
+    }
+
+    private synchronized int add(double edge) {
+        if (columnOf(edge) < 0 && edges.length < MOST_EDGES) {
+            double[] more = Arrays.copyOf(edges, edges.length + 1);
+            more[edges.length] = edge;
+            edges = more;
+        }
+        return columnOf(edge);
+    }
+
+    /** Negative if it has none. */
+    private int columnOf(double edge) {
+        double[] all = edges;
+        int column = all.length - 1;
+        while (column >= 0 && all[column] != edge) {
+            column--;
+        }
+        return column;
+    }
+
+    /** Whether any column has not been asked about since the last call. */
+    boolean hasIdleColumns() {
+        boolean idle = Long.bitCount(askedLately) < edges.length;
+        askedLately = 0;
+        return idle;
+    }
+
+    /** Starts loading what {@link #lookUp} will need for some slots, most of which are consecutive. */
+    void prefetch(int[] slots, int from, int to, Edges asked) {
+        int column = columnOf(asked.first());
+        long loaded = 0;
+        for (int i = from; i < to; i += Prefetch.LINE_BYTES / Long.BYTES) {
+            long[] page = pages.of(slots[i]);
+            int index = SlotPages.indexInPage(slots[i]);
+            loaded += page.length < wordsThrough(column) ? 0 : page[index] + lineIn(page, column, index);
+        }
+        Prefetch.use(loaded);
+    }
+
+    /** The edges must have been {@linkplain #admit admitted}. */
+    @Override
+    public int lookUp(int[] slots, int from, int to, Edges asked, ForecastTime time, float[] out) {
+        int first = columnOf(asked.first());
+        int last = asked.last() == asked.first() ? first : columnOf(asked.last());
+        boolean hasLow = asked.hasLow();
+        int second = Timing.secondOf(time.nowMillis());
+        int offset = horizon.offsetSeconds(time);
+        int width = horizon.widthSeconds();
+        for (int i = from; i < to; ) {
+            int firstSlot = slots[i];
+            long[] page = pages.of(firstSlot);
+            if (page.length < wordsThrough(Math.max(first, last))) {
+                return i;
+            }
+            for (; i < to && SlotPages.shareAPage(slots[i], firstSlot); i++) {
+                int index = SlotPages.indexInPage(slots[i]);
+                long header = page[index];
+                int elapsed = Timing.elapsed(header, second);
+                int line = lineIn(page, first, index);
+                if (elapsed >= Timing.lifeOf(header) || !isUsable(line, header)) {
+                    return i;
+                }
+                float along = (float) (elapsed + offset) / (Timing.straightOf(header) + width);
+                float chance = ChanceLine.chance(line, along);
+                if (last != first) {
+                    int upper = lineIn(page, last, index);
+                    if (!isUsable(upper, header)) {
+                        return i;
+                    }
+                    chance -= ChanceLine.chance(upper, along);
+                }
+                out[i] = ChanceLine.doubted(hasLow ? chance : 1 - chance);
+            }
+        }
+        return to;
+    }
+
+    /** Whether a line is of a header's generation, and does not stray. That flag is just below the generation. */
+    private static boolean isUsable(int line, long header) {
+        return line >>> (ChanceLine.BITS - 1) == generationOf(header) << 1;
+    }
+
+    private static int generationOf(long header) {
+        return (int) (header >>> Timing.BITS);
+    }
+
+    private static int wordsThrough(int column) {
+        return SlotPages.SLOTS + (column + 1) * COLUMN_WORDS;
+    }
+
+    private static int lineIn(long[] page, int column, int index) {
+        return (int) (page[wordsThrough(column - 1) + (index >> 1)] >>> (index * Integer.SIZE));
+    }
+
+    private static void put(long[] page, int column, int index, int line) {
+        long change = Integer.toUnsignedLong(line ^ lineIn(page, column, index));
+        if (change != 0) {
+            page[wordsThrough(column - 1) + (index >> 1)] ^= change << (index * Integer.SIZE);
+        }
+    }
+
+    @Override
+    public float resolve(FullForecast sensor, Edges asked, ForecastTime time) {
+        int first = columnOf(asked.first());
+        int last = columnOf(asked.last());
+        long[] page = pages.reserve(sensor.slot, wordsThrough(edges.length - 1));
+        if (page.length < wordsThrough(Math.max(first, last))) {
+            return asked.chance(sensor.at(time));
+        }
+        Row row = new Row(sensor, page);
+        float along = sensor.along(row.update(1L << first | 1L << last), time);
+        return asked.chance(edge -> row.atLeast(edge == asked.first() ? first : last, along, time));
+    }
+
+    @Override
+    public void forget(int slot) {
+        long[] page = pages.of(slot);
+        int index = SlotPages.indexInPage(slot);
+        if (page.length > 0 && Timing.straightOf(page[index]) > 0) {
+            page[index] &= -1L << Timing.BITS;
+            for (int column = 0; wordsThrough(column) <= page.length; column++) {
+                put(page, column, index, 0);
+            }
+        }
+    }
+
+    @Override
+    public boolean wasAsked(int slot, double edge) {
+        int column = columnOf(edge);
+        long[] page = pages.of(slot);
+        return column >= 0
+                && wordsThrough(column) <= page.length
+                && lineIn(page, column, SlotPages.indexInPage(slot)) != 0;
+    }
+
+    @Override
+    public long heapBytes() {
+        return pages.heapBytes();
+    }
+
+    /** One sensor's header and lines, while they are being brought up to date. A set of columns is a long. */
+    private final class Row implements FullForecast.Lines {
+        private final FullForecast sensor;
+        private final long[] page;
+        private final int index;
+        private final double[] columnEdges = edges;
+
+        /** By column, those of the header's generation. The rest are zero. */
+        private final int[] lines;
+
+        private long everAsked;
+        private int generation;
+
+        Row(FullForecast sensor, long[] page) {
+            this.sensor = sensor;
+            this.page = page;
+            index = SlotPages.indexInPage(sensor.slot);
+            generation = generationOf(page[index]);
+            lines = new int[(page.length - SlotPages.SLOTS) / COLUMN_WORDS];
+            for (int column = 0; column < lines.length; column++) {
+                int line = lineIn(page, column, index);
+                everAsked |= line != 0 ? 1L << column : 0;
+                lines[column] = line >>> ChanceLine.BITS == generation ? line : 0;
+            }
+        }
+
+        /** Gives some columns lines that apply now, and returns their timing. */
+        Timing update(long asked) {
+            Timing timing = sensor.prolonged(Timing.of(page[index], sensor.nowMillis), this);
+            // How long this query took to come shows how often the sensor is asked.
+            int waitedSeconds = timing.elapsedSeconds(sensor.nowMillis);
+            if (!timing.covers(sensor.nowMillis)) {
+                waitedSeconds -= timing.lifeSeconds();
+                timing = sensor.newTiming();
+                startGeneration();
+            }
+            if (lacking(asked) != 0 && timing.lifeSeconds() > 0) {
+                add(lacking(asked) | othersWorthAdding(timing, waitedSeconds), timing);
+                if ((asked & ~usable()) != 0) {
+                    // A chance in full is held in order with the other lines, so none of those may come after it.
+                    add(lacking(askedAgain), timing);
+                }
+            }
+            page[index] = sensor.shortened(timing, this).header() | (long) generation << Timing.BITS;
+            return timing;
+        }
+
+        /** The chance of being at least at a column's edge: from its line, or else in full. */
+        float atLeast(int column, float along, ForecastTime time) {
+            long usable = usable();
+            return (usable & 1L << column) != 0
+                    ? ChanceLine.chance(lines[column], along)
+                    : inOrderWith(usable, column, along, sensor.at(time).get(edge(column)));
+        }
+
+        private long usable() {
+            long found = 0;
+            for (int column = 0; column < lines.length; column++) {
+                found |= lines[column] != 0 && (lines[column] & ChanceLine.STRAYS) == 0 ? 1L << column : 0;
+            }
+            return found;
+        }
+
+        /**
+         * The columns to fill while the model is loaded, if enough queries should come to repay that. Where there are few edges, each
+         * belongs to some app and its areas. Where there are many, users pick them, so any sensor may be asked about any.
+         */
+        private long othersWorthAdding(Timing timing, int waitedSeconds) {
+            long others = lacking(lines.length > LINES_PER_LOAD ? askedAgain : everAsked);
+            long leftSeconds = timing.straightSeconds() - (long) timing.elapsedSeconds(sensor.nowMillis);
+            return leftSeconds * LINES_PER_LOAD >= (1L + waitedSeconds) * Long.bitCount(others) ? others : 0;
+        }
+
+        private void startGeneration() {
+            generation = generation % GENERATIONS + 1;
+            for (int column = 0; column < lines.length; column++) {
+                if (lines[column] != 0) {
+                    put(page, column, index, ASKED_EARLIER);
+                    lines[column] = 0;
+                }
+            }
+        }
+
+        /** Those of some columns that have no line. */
+        private long lacking(long columns) {
+            long found = 0;
+            for (long rest = columns; rest != 0; rest &= rest - 1) {
+                int column = Long.numberOfTrailingZeros(rest);
+                found |= column < lines.length && lines[column] == 0 ? 1L << column : 0;
+            }
+            return found;
+        }
+
+        private void add(long columns, Timing timing) {
+            long earlier = usable();
+            float[] starts = chancesAt(columns, sensor.at(timing, 0));
+            float[] ends = chancesAt(columns, sensor.at(timing, sensor.spanSeconds(timing)));
+            for (long rest = columns; rest != 0; rest &= rest - 1) {
+                int column = Long.numberOfTrailingZeros(rest);
+                int line = ChanceLine.of(LogOdds.level(starts[column]), LogOdds.level(ends[column]));
+                boolean follows = sensor.isFollowedBy(line, edge(column), timing, starts[column], ends[column]);
+                float start = inOrderWith(earlier, column, 0, starts[column]);
+                float end = inOrderWith(earlier, column, 1, ends[column]);
+                if (start != starts[column] || end != ends[column]) {
+                    line = ChanceLine.of(LogOdds.level(start), LogOdds.level(end));
+                }
+                lines[column] = line | (follows ? 0 : ChanceLine.STRAYS) | generation << ChanceLine.BITS;
+                put(page, column, index, lines[column]);
+            }
+        }
+
+        private float[] chancesAt(long columns, Double2FloatFunction atLeast) {
+            float[] chances = new float[lines.length];
+            for (long rest = columns; rest != 0; rest &= rest - 1) {
+                int column = Long.numberOfTrailingZeros(rest);
+                chances[column] = atLeast.get(edge(column));
+            }
+            return chances;
+        }
+
+        /** Other lines may come from an earlier state of the model, and a range must not be less likely than a part of it. */
+        private float inOrderWith(long others, int column, float along, float chance) {
+            float held = chance;
+            for (long rest = others; rest != 0; rest &= rest - 1) {
+                int other = Long.numberOfTrailingZeros(rest);
+                float bound = ChanceLine.chance(lines[other], along);
+                held = edge(other) < edge(column) ? Math.min(held, bound) : Math.max(held, bound);
+            }
+            return held;
+        }
+
+        @Override
+        public int count() {
+            return lines.length;
+        }
+
+        @Override
+        public double edge(int column) {
+            return columnEdges[column];
+        }
+
+        @Override
+        public int line(int column) {
+            return lines[column];
+        }
+    }
+}
