@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
  * level at each end of a {@link Timing}'s span. The bits from {@link #BITS} up belong to whoever stores it.
  */
 final class ChanceLine {
-    /** A line is used only where {@link #follows} has shown it to be this near the full forecast. */
-    static final float TOLERANCE = 0.04f;
+    /** A line is used only where {@link #follows} has shown it to be this near the full forecast. Its ends may be interpolated. */
+    static final float TOLERANCE = 0.04f - TailInterpolation.MOST_ERROR;
 
     /** The flag of a line that may stray further, so that the chance must be worked out in full. */
     static final int STRAYS = 1 << (2 * LogOdds.BITS);

@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
-import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import org.harbinger.api.Prefetch;
@@ -31,6 +32,9 @@ final class EdgeColumns implements LineTable {
     /** By column. It only grows. */
     private volatile double[] edges = {};
 
+    /** The columns in the order of their edges. It is written first. */
+    private volatile int[] columnsByEdge = {};
+
     // A bit for each column. A race may lose one until its edge is asked again.
     private long askedLately;
     private long askedAgain;
@@ -60,6 +64,9 @@ final class EdgeColumns implements LineTable {
         if (columnOf(edge) < 0 && edges.length < MOST_EDGES) {
             double[] more = Arrays.copyOf(edges, edges.length + 1);
             more[edges.length] = edge;
+            int[] order = IntStream.range(0, more.length).toArray();
+            IntArrays.quickSort(order, (a, b) -> Double.compare(more[a], more[b]));
+            columnsByEdge = order;
             edges = more;
         }
         return columnOf(edge);
@@ -82,11 +89,11 @@ final class EdgeColumns implements LineTable {
         return idle;
     }
 
-    /** Starts loading what {@link #lookUp} will need for some slots, most of which are consecutive. */
+    /** Starts loading what {@link #lookUp} will need for some slots. */
     void prefetch(int[] slots, int from, int to, Edges asked) {
         int column = columnOf(asked.first());
         long loaded = 0;
-        for (int i = from; i < to; i += Prefetch.LINE_BYTES / Long.BYTES) {
+        for (int i = from, step = Prefetch.step(to - from, Long.BYTES); i < to; i += step) {
             long[] page = pages.of(slots[i]);
             int index = SlotPages.indexInPage(slots[i]);
             loaded += page.length < wordsThrough(column) ? 0 : page[index] + lineIn(page, column, index);
@@ -289,30 +296,34 @@ final class EdgeColumns implements LineTable {
         }
 
         private void add(long columns, Timing timing) {
+            if (columns == 0) {
+                return;
+            }
             long earlier = usable();
-            float[] starts = chancesAt(columns, sensor.at(timing, 0));
-            float[] ends = chancesAt(columns, sensor.at(timing, sensor.spanSeconds(timing)));
-            for (long rest = columns; rest != 0; rest &= rest - 1) {
-                int column = Long.numberOfTrailingZeros(rest);
-                int line = ChanceLine.of(LogOdds.level(starts[column]), LogOdds.level(ends[column]));
-                boolean follows = sensor.isFollowedBy(line, edge(column), timing, starts[column], ends[column]);
-                float start = inOrderWith(earlier, column, 0, starts[column]);
-                float end = inOrderWith(earlier, column, 1, ends[column]);
-                if (start != starts[column] || end != ends[column]) {
+            int[] added = new int[Long.bitCount(columns)];
+            double[] addedEdges = new double[added.length];
+            int count = 0;
+            for (int column : columnsByEdge) {
+                if ((columns & 1L << column) != 0) {
+                    added[count] = column;
+                    addedEdges[count++] = edge(column);
+                }
+            }
+            var curve = new TailInterpolation(addedEdges, sensor.scratch.track.value, sensor.scratch.curve.unit);
+            float[] starts = curve.chances(sensor.at(timing, 0));
+            float[] ends = curve.chances(sensor.at(timing, sensor.spanSeconds(timing)));
+            for (int i = 0; i < added.length; i++) {
+                int column = added[i];
+                int line = ChanceLine.of(LogOdds.level(starts[i]), LogOdds.level(ends[i]));
+                boolean follows = sensor.isFollowedBy(line, edge(column), timing, starts[i], ends[i]);
+                float start = inOrderWith(earlier, column, 0, starts[i]);
+                float end = inOrderWith(earlier, column, 1, ends[i]);
+                if (start != starts[i] || end != ends[i]) {
                     line = ChanceLine.of(LogOdds.level(start), LogOdds.level(end));
                 }
                 lines[column] = line | (follows ? 0 : ChanceLine.STRAYS) | generation << ChanceLine.BITS;
                 put(page, column, index, lines[column]);
             }
-        }
-
-        private float[] chancesAt(long columns, Double2FloatFunction atLeast) {
-            float[] chances = new float[lines.length];
-            for (long rest = columns; rest != 0; rest &= rest - 1) {
-                int column = Long.numberOfTrailingZeros(rest);
-                chances[column] = atLeast.get(edge(column));
-            }
-            return chances;
         }
 
         /** Other lines may come from an earlier state of the model, and a range must not be less likely than a part of it. */

@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import org.harbinger.api.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -34,11 +35,21 @@ final class Latest {
         return entry == 0 ? Track.NEVER : (entry >> 1) - 1;
     }
 
+    /** Starts loading the entries of some slots. */
+    void prefetch(int[] slots, int from, int to) {
+        long[] current = entries;
+        long loaded = 0;
+        for (int i = from, step = Prefetch.step(to - from, Long.BYTES); i < to; i += step) {
+            loaded += current[slots[i]];
+        }
+        Prefetch.use(loaded);
+    }
+
     /** Gives both for each of some slots, from index 0 of the arrays. */
     void read(int[] slots, int from, int to, long[] millis, boolean[] stuck) {
         long[] current = entries;
         for (int i = from; i < to; i++) {
-            long entry = (long) ENTRY.getOpaque(current, slots[i]);
+            long entry = current[slots[i]];
             millis[i - from] = millisOf(entry);
             stuck[i - from] = (entry & 1) != 0;
         }
