@@ -1,8 +1,8 @@
 package org.harbinger.core.forecast;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -55,7 +55,8 @@ final class CachedChances {
             }
             return;
         }
-        // Every search asks for the dates of the evidence next, and the waits for memory overlap if they start together.
+        // Every search asks for the dates of the evidence next, and the waits for memory overlap if they start
+        // together.
         latest.prefetch(slots, from, to);
         ChanceCache cache = cacheFor(time);
         LineTable table = cache.tableFor(edges, slots, from, to);

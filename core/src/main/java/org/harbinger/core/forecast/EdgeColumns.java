@@ -1,9 +1,9 @@
 package org.harbinger.core.forecast;
 
-import java.util.stream.IntStream;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.harbinger.api.Prefetch;
 import org.harbinger.core.search.ForecastTime;
 

@@ -102,7 +102,8 @@ final class FullForecast {
             seconds = 1;
         } else {
             long knotMillis = nextKnotMillis(ageMillis);
-            // At most knots a forecast only bends. Where another curve starts it jumps, so a line must stop short of that.
+            // At most knots a forecast only bends. Where another curve starts it jumps, so a line must stop short of
+            // that.
             long roundUp = knotMillis % Curve.STRIDE_MILLIS == 0 ? 0 : 999;
             seconds = (int) Math.min(seconds, (knotMillis - ageMillis + roundUp) / 1000);
             if (onset.covers(ageMillis)) {

@@ -1,9 +1,9 @@
 package org.harbinger.core.forecast;
 
-import org.harbinger.api.Prefetch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.harbinger.api.Prefetch;
 
 /** When each sensor's latest evidence dates from, and whether it is stuck. One thread writes; any reads, with no lock. */
 final class Latest {

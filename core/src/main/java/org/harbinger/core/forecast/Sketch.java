@@ -1,11 +1,12 @@
 package org.harbinger.core.forecast;
 
-import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
-import org.harbinger.api.ValueEstimate;
 import it.unimi.dsi.fastutil.doubles.Double2FloatFunction;
+import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.api.ValueEstimate;
+import org.harbinger.core.forecast.ModelRows.ModelScratch;
 
 /**
  * One sensor's whole distribution, as {@link ChanceLine}s at a few points along the {@link Axis}. The points are placed so that the log
@@ -111,13 +112,13 @@ final class Sketch implements FullForecast.Lines {
     void trace(FullForecast sensor, Timing timing) {
         clear(sensor.scratch.track.value, sensor.scratch.curve.unit);
         outline(sensor.highest());
-        refine(END, TRACED_POINTS, sensor.at(timing, sensor.spanSeconds(timing)));
+        refine(END, sensor.at(timing, sensor.spanSeconds(timing)));
         measure(START, sensor.at(timing, 0));
         thin();
     }
 
     /** Begins to trace, with the points where the chance may jump: at each end of the values, and on each side of the last. */
-    void outline(double highest) {
+    private void outline(double highest) {
         size = 0;
         double lowest = after(kind.min());
         for (double edge : new double[] {lowest, lastValue, after(lastValue), highest}) {
@@ -125,13 +126,13 @@ final class Sketch implements FullForecast.Lines {
         }
     }
 
-    /** Measures the points at one time, and halves the gap in which the chance falls most until there are that many. */
-    void refine(int time, int points, Double2FloatFunction atLeast) {
+    /** Measures the points at one time, and halves the gap in which the chance falls most until there are enough. */
+    private void refine(int time, Double2FloatFunction atLeast) {
         measure(time, atLeast);
         for (int point = 0; point + 1 < size; point++) {
             merits[point] = fallAfter(time, point);
         }
-        while (size < points) {
+        while (size < TRACED_POINTS) {
             int widest = 0;
             for (int point = 1; point + 1 < size; point++) {
                 widest = merits[point] > merits[widest] ? point : widest;
@@ -281,6 +282,18 @@ final class Sketch implements FullForecast.Lines {
             levels[START][point] = LogOdds.level(ChanceLine.chance(line(point), along));
         }
         return Quantiles.of(this);
+    }
+
+    /** The estimate from a loaded sensor's forecast for one time. That replaces the points. */
+    ValueEstimate valuesInFull(Double2FloatFunction atLeast, ModelScratch sensor, double highest) {
+        clear(sensor.track.value, sensor.curve.unit);
+        outline(highest);
+        refine(START, atLeast);
+        return Quantiles.of(this);
+    }
+
+    boolean hasStrays() {
+        return strays != 0;
     }
 
     @Override

@@ -132,25 +132,25 @@ final class SketchTable implements LineTable {
         Row row = new Row(sensor);
         row.asks = Math.min(MOST_ASKS, row.asks + 1);
         if (row.page.length > 0 && (row.state & CHECKED) == 0 && row.isWorthASketch()) {
-            row.sketch.trace(sensor, row.timing);
-            row.sketch.markStrays(sensor, row.timing);
-            row.state = TRACED | CHECKED;
+            row.trace(true);
         }
         row.store();
         float[] chance = new float[1];
-        return lookUp(new int[] {sensor.slot}, 0, 1, asked, time, chance) == 1 ? chance[0] : asked.chance(sensor.at(time));
+        return lookUp(new int[] {sensor.slot}, 0, 1, asked, time, chance) == 1
+                ? chance[0]
+                : asked.chance(sensor.at(time));
     }
 
-    /** As {@link Forecaster#values}. Hold the slot's lock. */
+    /** As {@link Forecaster#values}. A line for later spans many minutes, so it too must be checked. Hold the slot's lock. */
     ValueEstimate values(FullForecast sensor, ForecastTime time) {
         Row row = new Row(sensor);
         if (row.state == 0) {
-            row.sketch.trace(sensor, row.timing);
-            row.state = TRACED;
+            row.trace(!horizon.isPresent());
         }
         row.store();
-        int seconds = row.timing.elapsedSeconds(sensor.nowMillis) + horizon.offsetSeconds(time);
-        return row.sketch.values((float) seconds / sensor.spanSeconds(row.timing));
+        return horizon.isPresent() || !row.sketch.hasStrays()
+                ? row.sketch.values(sensor.along(row.timing, time))
+                : row.sketch.valuesInFull(sensor.at(time), sensor.scratch, sensor.highest());
     }
 
     /** Empties a row, and keeps its version. */
@@ -194,7 +194,9 @@ final class SketchTable implements LineTable {
             sketch.clear(sensor.scratch.track.value, 1);
             if ((header & TRACED) != 0) {
                 sketch.unitExponent = unitExponentOf(header);
-                for (int point = 0; point < Sketch.KEPT_POINTS && positionOf(page, row, point) != Axis.NOWHERE; point++) {
+                for (int point = 0;
+                        point < Sketch.KEPT_POINTS && positionOf(page, row, point) != Axis.NOWHERE;
+                        point++) {
                     sketch.append(positionOf(page, row, point), lineOf(page, row, point));
                 }
             }
@@ -205,6 +207,15 @@ final class SketchTable implements LineTable {
             } else {
                 timing = sensor.newTiming();
                 sketch.size = 0;
+            }
+        }
+
+        void trace(boolean checked) {
+            sketch.trace(sensor, timing);
+            state = TRACED;
+            if (checked) {
+                sketch.markStrays(sensor, timing);
+                state |= CHECKED;
             }
         }
 

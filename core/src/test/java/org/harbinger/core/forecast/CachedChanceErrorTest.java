@@ -34,7 +34,8 @@ class CachedChanceErrorTest {
         boolean later = seed % 2 == 1;
         boolean slider = seed / 2 % 2 == 1;
         Kind kind = new Kind("k", "", seed % 3 == 0 ? Family.COUNT : Family.CONTINUOUS, 0, 100);
-        double step = kind.family() == Family.COUNT ? random.nextDouble(0.5, 4) : Math.pow(10, random.nextDouble(-3, 0.5));
+        double step =
+                kind.family() == Family.COUNT ? random.nextDouble(0.5, 4) : Math.pow(10, random.nextDouble(-3, 0.5));
         Town town = new Town(kind, SENSORS);
         double[] values = random.doubles(SENSORS, 100 - 20 * step, 100).toArray();
         for (int reading = 0; reading < 60; reading++) {
@@ -47,11 +48,15 @@ class CachedChanceErrorTest {
         }
 
         int unsure = 0;
-        for (long readMillis = town.now; town.now < readMillis + 40 * MINUTE; town.now += 30 + (town.now - readMillis) / 60) {
+        for (long readMillis = town.now;
+                town.now < readMillis + 40 * MINUTE;
+                town.now += 30 + (town.now - readMillis) / 60) {
             for (int slot = 0; slot < SENSORS; slot++) {
                 double away = slider ? Math.pow(10, random.nextDouble(-3, 1)) : 0.3;
                 double edge = Math.clamp(values[slot] + step * away * (random.nextBoolean() ? 1 : -1), 1, kind.max());
-                long leadMillis = later ? (long) (500 * Math.pow(LaterTime.LONGEST_LEAD_MILLIS / 500.0, Math.sqrt(random.nextDouble()))) : 0;
+                long leadMillis = later
+                        ? (long) (500 * Math.pow(LaterTime.LONGEST_LEAD_MILLIS / 500.0, Math.sqrt(random.nextDouble())))
+                        : 0;
                 float inFull = inFull(town, slot, Range.atLeast(edge), leadMillis);
                 float[] cached = new float[1];
                 ForecastTime time = new ForecastTime(town.now, town.now + leadMillis);
@@ -59,7 +64,9 @@ class CachedChanceErrorTest {
                     town.forecaster.probabilities(new int[] {slot}, 0, 1, Range.atLeast(edge), time, cached);
                 }
                 if (!(Math.abs(cached[0] - inFull) <= MOST_ERROR)) {
-                    fail("%s against %s, for %s at an age of %d ms and a lead of %d ms", cached[0], inFull, edge - values[slot], town.now - readMillis, leadMillis);
+                    fail(
+                            "%s against %s, for %s at an age of %d ms and a lead of %d ms",
+                            cached[0], inFull, edge - values[slot], town.now - readMillis, leadMillis);
                 }
                 unsure += inFull > 0.1 && inFull < 0.9 ? 1 : 0;
             }
