@@ -32,7 +32,7 @@ final class CachedChances {
     private final ChanceCache present = new ChanceCache(Horizon.PRESENT, this::hasRoom);
     private final RecentEdges asked = new RecentEdges();
 
-    /** The present's, and the later ones once any has been asked. Every reading visits them all. */
+    /** The present's, and each later one that has been asked. */
     private volatile List<ChanceCache> caches = List.of(present);
 
     private long tidiedMillis;
@@ -58,7 +58,7 @@ final class CachedChances {
         // Every search asks for the dates of the evidence next, and the waits for memory overlap if they start
         // together.
         latest.prefetch(slots, from, to);
-        ChanceCache cache = cacheFor(time);
+        ChanceCache cache = cacheFor(Horizon.of(time));
         LineTable table = cache.tableFor(edges, slots, from, to);
         for (int i = table.lookUp(slots, from, to, edges, time, out);
                 i < to;
@@ -87,7 +87,7 @@ final class CachedChances {
     @Nullable
     ValueEstimate values(int slot, ForecastTime time) {
         if (kind.family() != Family.TWO_STATE) {
-            ChanceCache cache = cacheFor(time);
+            ChanceCache cache = cacheFor(Horizon.narrowest(time));
             synchronized (rows.scratchOf(slot)) {
                 FullForecast sensor = load(slot, cache.horizon, time);
                 return sensor == null ? null : cache.values(sensor, time);
@@ -98,24 +98,19 @@ final class CachedChances {
         return Float.isNaN(chance[0]) ? null : Quantiles.ofTwoStates(chance[0]);
     }
 
-    private ChanceCache cacheFor(ForecastTime time) {
-        if (time.leadSeconds() == 0) {
-            return present;
-        }
-        for (ChanceCache cache : caches.size() > 1 ? caches : withLaterCaches()) {
-            if (cache.horizon.reaches(time)) {
+    private ChanceCache cacheFor(Horizon horizon) {
+        return horizon.isPresent() ? present : laterCache(horizon);
+    }
+
+    private synchronized ChanceCache laterCache(Horizon horizon) {
+        for (ChanceCache cache : caches) {
+            if (cache.horizon.equals(horizon)) {
                 return cache;
             }
         }
-        throw new IllegalArgumentException("a forecast " + time.leadSeconds() + " s ahead");
-    }
-
-    private synchronized List<ChanceCache> withLaterCaches() {
-        if (caches.size() == 1) {
-            Stream<ChanceCache> later = Horizon.LATER.stream().map(horizon -> new ChanceCache(horizon, this::hasRoom));
-            caches = Stream.concat(Stream.of(present), later).toList();
-        }
-        return caches;
+        ChanceCache added = new ChanceCache(horizon, this::hasRoom);
+        caches = Stream.concat(caches.stream(), Stream.of(added)).toList();
+        return added;
     }
 
     private boolean hasRoom() {

@@ -141,14 +141,14 @@ final class SketchTable implements LineTable {
                 : asked.chance(sensor.at(time));
     }
 
-    /** As {@link Forecaster#values}. A line for later spans many minutes, so it too must be checked. Hold the slot's lock. */
+    /** As {@link Forecaster#values}. A line for later may span the start of a curve, so it is checked. Hold the slot's lock. */
     ValueEstimate values(FullForecast sensor, ForecastTime time) {
         Row row = new Row(sensor);
-        if (row.state == 0) {
+        if (row.state == 0 && row.page.length > 0) {
             row.trace(!horizon.isPresent());
         }
         row.store();
-        return horizon.isPresent() || !row.sketch.hasStrays()
+        return row.state != 0 && (horizon.isPresent() || !row.sketch.hasStrays())
                 ? row.sketch.values(sensor.along(row.timing, time))
                 : row.sketch.valuesInFull(sensor.at(time), sensor.scratch, sensor.highest());
     }
