@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -18,6 +19,7 @@ final class Rebuild {
     private final List<Command> missed = new ArrayList<>();
     private final Clock clock;
     private @Nullable ShardState built;
+    private CompletableFuture<Void> primed = new CompletableFuture<>();
 
     /** Starts the work. {@code onBuilt} runs on the loop, even if this has been dropped. */
     Rebuild(ShardContext context, Loop loop, Supplier<ShardImage> image, Consumer<Rebuild> onBuilt) {
@@ -30,6 +32,7 @@ final class Rebuild {
                 built = state;
                 missed.forEach(this::follow);
                 missed.clear();
+                primed = ForecastPriming.start(context, state);
                 onBuilt.accept(this);
             });
         });
@@ -51,6 +54,11 @@ final class Rebuild {
         } else {
             new Registrar(built, clock.monotonicNanos()).apply(command);
         }
+    }
+
+    /** Completes, on any thread, when searches will find the state warm. Ask once it is built. */
+    CompletableFuture<Void> primed() {
+        return primed;
     }
 
     /** Null until it is ready. */

@@ -109,12 +109,18 @@ final class TableCompaction {
     private void start(ShardState state) {
         long oldestChange = Math.max(expiredSlots == 0 ? 0 : expiredChange, state.contents.oldestChange());
         rebuildWritableToCell = state.writableToCell;
-        rebuild = new Rebuild(context, loop, ShardImage.capture(state, state.info(), oldestChange), done -> {
-            context.endCompaction();
-            ShardState tidy = done.built();
-            if (done.equals(rebuild) && tidy != null) {
-                takeOver.accept(tidy);
-            }
-        });
+        rebuild = new Rebuild(
+                context,
+                loop,
+                ShardImage.capture(state, state.info(), oldestChange),
+                done -> done.primed().whenComplete((_, _) -> loop.execute(() -> finish(done))));
+    }
+
+    private void finish(Rebuild done) {
+        context.endCompaction();
+        ShardState compacted = done.built();
+        if (done.equals(rebuild) && compacted != null) {
+            takeOver.accept(compacted);
+        }
     }
 }
