@@ -6,6 +6,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import org.HdrHistogram.Histogram;
 import org.harbinger.field.world.Timeline;
 
 /**
@@ -13,7 +14,8 @@ import org.harbinger.field.world.Timeline;
  * shows there, while totals would hide it. Not thread-safe.
  */
 final class SecondLog implements Closeable {
-    private static final String HEADER = "second,whole,incomplete,failed_at_once,failed_late,slowest_no_wait_ms\n";
+    private static final String HEADER =
+            "second,whole,incomplete,failed_at_once,failed_late,slowest_no_wait_ms,no_wait_p99_ms\n";
     /** A refusal should take no longer. */
     private static final int AT_ONCE_MICROS = 50_000;
 
@@ -25,6 +27,7 @@ final class SecondLog implements Closeable {
     private int failedAtOnce;
     private int failedLate;
     private int slowestMicros;
+    private final Histogram noWaitMicros = new Histogram(3);
 
     SecondLog(Path file, Timeline timeline) throws IOException {
         this.timeline = timeline;
@@ -44,6 +47,7 @@ final class SecondLog implements Closeable {
             incomplete += outcome.complete() ? 0 : 1;
             if (outcome.waitMillis() == 0 && !outcome.large()) {
                 slowestMicros = Math.max(slowestMicros, outcome.latencyMicros());
+                noWaitMicros.recordValue(Math.max(0, outcome.latencyMicros()));
             }
         } else if (outcome.latencyMicros() <= AT_ONCE_MICROS) {
             failedAtOnce++;
@@ -55,19 +59,21 @@ final class SecondLog implements Closeable {
     private void endSecond() throws IOException {
         out.write(String.format(
                 Locale.ROOT,
-                "%d,%d,%d,%d,%d,%d\n",
+                "%d,%d,%d,%d,%d,%d,%d\n",
                 second++,
                 whole,
                 incomplete,
                 failedAtOnce,
                 failedLate,
-                slowestMicros / 1000));
+                slowestMicros / 1000,
+                noWaitMicros.getValueAtPercentile(99) / 1000));
         out.flush();
         whole = 0;
         incomplete = 0;
         failedAtOnce = 0;
         failedLate = 0;
         slowestMicros = 0;
+        noWaitMicros.reset();
     }
 
     @Override
