@@ -11,7 +11,9 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.slf4j.LoggerFactory;
 public final class Credentials {
     private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
     private static final String PROTOCOL = "TLSv1.3";
+    /** The store never leaves memory. The default type would spend much of a process's start on deriving keys to encrypt it. */
+    private static final String KEY_STORE = "JKS";
 
     private record Texts(String trust, String holder) {}
 
@@ -38,10 +42,10 @@ public final class Credentials {
     private @Nullable Texts lastSeen;
     private @Nullable String lastProblem;
 
-    private Credentials(Path folder, Role role) throws IOException {
+    private Credentials(Path folder, Role role, Texts texts) throws IOException {
         this.folder = folder;
         this.role = role;
-        this.loaded = parse(read());
+        this.loaded = parse(texts);
     }
 
     /** Creates a new cluster's credentials in {@code folder}, readable by their owner only. Replaces none. */
@@ -55,7 +59,19 @@ public final class Credentials {
 
     /** Reads the credentials for {@code role}, and checks that they belong together. */
     public static Credentials load(Path folder, Role role) throws IOException {
-        return new Credentials(folder, role);
+        return new Credentials(folder, role, read(folder, role));
+    }
+
+    /** The credentials of a new cluster that lives within this process. They are in no file, so nobody else can reach it. */
+    public static Map<Role, Credentials> createInMemory() throws IOException {
+        Authority authority = Authority.create("in-memory");
+        String trust = Pem.of(authority.certificate()).text();
+        Map<Role, Credentials> byRole = new EnumMap<>(Role.class);
+        for (Role role : Role.values()) {
+            String holder = authority.issue(new Identity(role, null)).text();
+            byRole.put(role, new Credentials(Path.of("(memory)"), role, new Texts(trust, holder)));
+        }
+        return byRole;
     }
 
     /** Reads the credentials of the server or gateway called {@code name}, and refuses another's. */
@@ -96,7 +112,7 @@ public final class Credentials {
      */
     synchronized void reload() {
         try {
-            Texts found = read();
+            Texts found = read(folder, role);
             boolean settled = found.equals(lastSeen);
             lastSeen = found;
             if (settled && !found.equals(loaded.texts)) {
@@ -133,8 +149,8 @@ public final class Credentials {
         return folder.resolve(fileOf(role));
     }
 
-    private Texts read() throws IOException {
-        return new Texts(Pem.textOf(folder.resolve(TrustList.FILE)), Pem.textOf(holderFile()));
+    private static Texts read(Path folder, Role role) throws IOException {
+        return new Texts(Pem.textOf(folder.resolve(TrustList.FILE)), Pem.textOf(folder.resolve(fileOf(role))));
     }
 
     private Loaded parse(Texts texts) throws IOException {
@@ -149,11 +165,13 @@ public final class Credentials {
         PrivateKey key = holder.keys().getFirst();
         require(isKeyOf(certificate, key), "holds a private key that is not its certificate's");
         SslContext listening = SslContextBuilder.forServer(key, certificate)
+                .keyStoreType(KEY_STORE)
                 .trustManager(trust.authorities())
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(PROTOCOL)
                 .build();
         SslContext dialling = SslContextBuilder.forClient()
+                .keyStoreType(KEY_STORE)
                 .keyManager(key, certificate)
                 .trustManager(trust.authorities())
                 .endpointIdentificationAlgorithm(null)

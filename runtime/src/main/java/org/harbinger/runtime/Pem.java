@@ -73,6 +73,10 @@ record Pem(List<X509Certificate> certificates, List<X509CRL> revocations, List<P
 
     /** Replaces {@code file}, which only its owner may then read. */
     void write(Path file) throws IOException {
+        PrivateFiles.write(file, text());
+    }
+
+    String text() throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
             for (X509Certificate certificate : certificates) {
@@ -87,6 +91,6 @@ record Pem(List<X509Certificate> certificates, List<X509CRL> revocations, List<P
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException("what was decoded can be encoded", impossible);
         }
-        PrivateFiles.write(file, text.toString());
+        return text.toString();
     }
 }

@@ -23,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,12 +67,16 @@ public final class RealHost implements Host, Network, Closeable {
     /** A sensor takes over a hundred milliseconds to answer. */
     private static final long GATEWAY_REST_NANOS = 5_000_000;
     /** Contacts come in bursts that would take every core. Priorities count only with the flags of bin/jvm-flags. */
-    private static final int BEHIND_QUERIES = Thread.MIN_PRIORITY + 1;
+    public static final int BEHIND_QUERIES = Thread.MIN_PRIORITY + 2;
+    /** Only a warm-up's threads are lower. */
+    private static final int BACKGROUND_PRIORITY = Thread.MIN_PRIORITY + 1;
 
     private record Loops(EventLoopGroup group, List<Loop> loops) {}
 
     private final Credentials credentials;
-    private final @Nullable FileDisk disk;
+    private final @Nullable Disk disk;
+    private final long heapBytes;
+    private final BiConsumer<String, Throwable> onHalt;
     private final Loops state;
     private final Loops queries;
     private final Loops network;
@@ -85,7 +91,18 @@ public final class RealHost implements Host, Network, Closeable {
     private final Set<TlsEndpoint> endpoints = ConcurrentHashMap.newKeySet();
     private final SecureRandom seeds = new SecureRandom();
 
-    private RealHost(int threads, Credentials credentials, @Nullable FileDisk disk) {
+    private RealHost(int threads, Credentials credentials, @Nullable Disk disk) {
+        this(threads, credentials, disk, Runtime.getRuntime().maxMemory(), RealHost::haltProcess);
+    }
+
+    private RealHost(
+            int threads,
+            Credentials credentials,
+            @Nullable Disk disk,
+            long heapBytes,
+            BiConsumer<String, Throwable> onHalt) {
+        this.heapBytes = heapBytes;
+        this.onHalt = onHalt;
         this.credentials = credentials;
         this.disk = disk;
         this.state = disk == null
@@ -95,7 +112,7 @@ public final class RealHost implements Host, Network, Closeable {
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
         this.gateways = disk == null ? state : startLoops("gateway", networkLoops, BEHIND_QUERIES, GATEWAY_REST_NANOS);
-        this.background = newPool("background", Math.max(2, threads), Thread.MIN_PRIORITY);
+        this.background = newPool("background", Math.max(2, threads), BACKGROUND_PRIORITY);
         this.longQueries = newPool("long-query", Math.max(2, threads), Thread.NORM_PRIORITY);
     }
 
@@ -119,6 +136,18 @@ public final class RealHost implements Host, Network, Closeable {
     /** Starts a host that stores nothing, such as a gateway's. */
     public static RealHost startWithoutDisk(int threads, Credentials credentials) {
         return new RealHost(threads, credentials, null);
+    }
+
+    /**
+     * Starts a host that shares its process with another. Its disk is in memory, and it plans for only {@code heapBytes}.
+     * Halting it does not end the process, but tells {@code onHalt}, which must stop using it.
+     */
+    public static RealHost startInMemory(Credentials credentials, long heapBytes, Consumer<Throwable> onHalt) {
+        return new RealHost(1, credentials, new MemoryDisk(), heapBytes, (why, cause) -> {
+            IllegalStateException halted = new IllegalStateException(why, cause);
+            onHalt.accept(halted);
+            throw halted;
+        });
     }
 
     /**
@@ -161,7 +190,7 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public long heapBytes() {
-        return Runtime.getRuntime().maxMemory();
+        return heapBytes;
     }
 
     @Override
@@ -176,7 +205,9 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public Executor diskWriter() {
-        return task -> Objects.requireNonNull(disk).execute(NettyLoop.guarded(task, this::halt));
+        return disk() instanceof FileDisk files
+                ? task -> files.execute(NettyLoop.guarded(task, this::halt))
+                : background();
     }
 
     @Override
@@ -211,6 +242,10 @@ public final class RealHost implements Host, Network, Closeable {
 
     @Override
     public void halt(String why, Throwable cause) {
+        onHalt.accept(why, cause);
+    }
+
+    private static void haltProcess(String why, Throwable cause) {
         try {
             LOG.error("Halting: {}", why, cause);
         } finally {
@@ -231,8 +266,8 @@ public final class RealHost implements Host, Network, Closeable {
                 .forEach(Future::awaitUninterruptibly);
         background.close();
         longQueries.close();
-        if (disk != null) {
-            disk.close();
+        if (disk instanceof FileDisk files) {
+            files.close();
         }
     }
 

@@ -72,6 +72,18 @@ public record Settings(
                 metadataReplicas);
     }
 
+    public Settings withAnonymousQueriesPerSecond(double perSecond) {
+        return new Settings(
+                shardSensors,
+                shardQueriesPerSecond,
+                qualityPollSeconds,
+                perSecond,
+                deadAfterSeconds,
+                appReadsPerHour,
+                replicas,
+                metadataReplicas);
+    }
+
     public Settings withReplicas(int ofShards, int ofMetadata) {
         return new Settings(
                 shardSensors,

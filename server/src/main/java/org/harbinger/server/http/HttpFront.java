@@ -114,7 +114,7 @@ public final class HttpFront implements AutoCloseable {
         this.observer = observer;
         this.handshakes = Executors.newFixedThreadPool(
                 Math.ceilDiv(host.queryLoops().size(), 2),
-                new DefaultThreadFactory("https-handshake", true, Thread.MIN_PRIORITY + 1));
+                new DefaultThreadFactory("https-handshake", true, RealHost.BEHIND_QUERIES));
         this.reserve = new HttpLane(queuesOn(host, budget).apply(new NettyLoop(reserveLoop.next(), host::halt)));
         host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(queues.apply(loop))));
     }
