@@ -40,6 +40,16 @@ async function cluster(context, behaviours, options = { patienceMs: 30_000, time
   return { client: new HarbingerClient(await Promise.all(urls), options), asked };
 }
 
+test("refuses an earlier generation of a cluster once it has seen a later one, and no other cluster", async (context) => {
+  const stated = ["a1.7", "a1.1", "b2.1"];
+  const { client, asked } = await cluster(context, [
+    (response, request) => good(response.setHeader("Harbinger-Generation", stated.shift() ?? ""), request),
+  ]);
+  await client.search(QUERY);
+  await client.search(QUERY);
+  assert.equal(asked.length, 3);
+});
+
 /** @type {Record<string, Behaviour>} */
 const FAULTS = {
   "drops the connection": (response) => response.destroy(),

@@ -1,6 +1,7 @@
 /** @import { Options } from "./types.js" */
 import { Budget, HEDGE, RETRY, SECOND_OPINION } from "./budget.js";
 import { nowMs } from "./clock.js";
+import { GenerationFence } from "./generations.js";
 import { Latency } from "./latency.js";
 import { Link } from "./link.js";
 import { Pacer } from "./pacer.js";
@@ -62,6 +63,7 @@ export class Servers {
   #lastInVain;
   #latency = new Latency();
   #pacer = new Pacer();
+  #generations = new GenerationFence();
   #budget = new Budget();
   #lastRefusal = new HarbingerError(429, "the servers are refusing most requests");
 
@@ -206,6 +208,10 @@ export class Servers {
       // An answer from a cache would be verified from the wrong moment.
       const response = await fetch(url + path(spentMs), { method, headers, body: posted, signal, cache: "no-store" });
       this.#links[server].heardMs = performance.now();
+      if (!this.#generations.admits(response.headers)) {
+        const why = `${url} is from an earlier generation of the cluster than another server, so its data is out of date`;
+        return { server, error: new Unanswered(why), unreachable: true };
+      }
       if (response.ok) {
         const body = await jsonOf(response);
         return {

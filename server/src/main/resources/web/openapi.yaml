@@ -5,6 +5,8 @@ info:
   description: >-
     Finds sensors whose current reading is in a range, without asking every sensor. Any server answers any request.
     A write returns once a majority of replicas has saved it, and is safe to repeat.
+    Replies under /v1 carry `Harbinger-Generation: CLUSTER.NUMBER`. Discard one whose number is below the highest that you have seen
+    for the same cluster, and ask another server: it comes from a server that a forced recovery has left behind.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{operator: []}]
 

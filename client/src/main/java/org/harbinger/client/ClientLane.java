@@ -10,6 +10,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.api.failover.Caller;
@@ -32,6 +33,7 @@ final class ClientLane {
 
     private final Transport transport;
     private final SuspendWatch suspends;
+    private final GenerationFence generations;
     private final List<ServerLink> links = new ArrayList<>();
     private final Caller caller;
     private final Holders holders;
@@ -47,10 +49,17 @@ final class ClientLane {
     private int nextLink;
     private boolean closed;
 
-    ClientLane(Transport transport, SuspendWatch suspends, List<URI> servers, long timeoutNanos, boolean overflows) {
+    ClientLane(
+            Transport transport,
+            SuspendWatch suspends,
+            GenerationFence generations,
+            List<URI> servers,
+            long timeoutNanos,
+            boolean overflows) {
         this.overflows = overflows;
         this.transport = transport;
         this.suspends = suspends;
+        this.generations = generations;
         this.caller = new Caller(transport::monotonicNanos, transport::schedule, transport.random());
         this.pacer = new SendPacer(transport);
         this.holders = new Holders(servers);
@@ -137,6 +146,11 @@ final class ClientLane {
 
     SuspendWatch suspends() {
         return suspends;
+    }
+
+    /** The whole client's, so that what one lane has seen protects them all. */
+    GenerationFence generations() {
+        return generations;
     }
 
     Caller caller() {

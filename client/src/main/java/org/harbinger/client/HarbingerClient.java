@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.harbinger.api.Answer;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -65,11 +66,13 @@ public final class HarbingerClient implements AutoCloseable {
         }
         Transport first = newTransport.get();
         suspends = new SuspendWatch(first::monotonicNanos, first::wallMillis);
+        GenerationFence generations = new GenerationFence();
         for (int i = 0; i < options.threads; i++) {
             Transport transport = i == 0 ? first : newTransport.get();
             lanes.add(new ClientLane(
                     transport,
                     suspends,
+                    generations,
                     options.servers,
                     options.patience.toNanos(),
                     format == Format.JSON || options.gzip));

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.failover.Call;
 import org.harbinger.client.transport.Line;
@@ -131,6 +133,13 @@ final class HttpCall<T> extends Call<T, ServerLink> {
     }
 
     private void read(Line.Response response, Attempt attempt) {
+        if (!lane.generations().admits(ClusterGeneration.parse(response.header(ClusterGeneration.HEADER)))) {
+            // A server that is only late in hearing of a recovery may have saved a write in the current cluster.
+            Refusal superseded = new Refusal(Refusal.Code.UNAVAILABLE, GenerationFence.SUPERSEDED);
+            tries.lost(superseded);
+            attempt.refused(superseded);
+            return;
+        }
         String holders = response.header(SearchUrl.HOLDERS_HEADER);
         if (holders != null && request.place() != null) {
             lane.holders().learn(request.place(), holders);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
@@ -29,6 +30,7 @@ final class VirtualTransport implements Transport {
     private record Task(long atNanos, long order, Runnable work) {}
 
     ToIntFunction<URI> status = _ -> 200;
+    Function<URI, Line.Headers> replyHeaders = _ -> Line.Headers.NONE;
     String answer = ANSWER;
     long replyMillis = 1;
     LongSupplier otherReplyMillis = () -> 1;
@@ -91,7 +93,8 @@ final class VirtualTransport implements Transport {
                     onHeard.run();
                     byte[] body =
                             answer.replace("true", Boolean.toString(complete)).getBytes(StandardCharsets.US_ASCII);
-                    listener.replied(new Line.Response(code, Line.Headers.NONE, body, body.length, body.length));
+                    listener.replied(
+                            new Line.Response(code, replyHeaders.apply(server), body, body.length, body.length));
                 }
             });
             return () -> {

@@ -13,15 +13,15 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.metadata.Topology;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +49,6 @@ public final class Traffic {
         public Optional<Sensor> restorable = Optional.empty();
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
-        /** What the id may be registered as where no write was lost. */
-        private final Set<Optional<Sensor>> withoutLoss = new HashSet<>();
-
-        private Set<Optional<Sensor>> statesAtLoss = Set.of();
-        private long seqAtLoss;
         private long busyUntilNanos;
         private boolean lastWriteMayAdd;
         private int widenings;
@@ -67,7 +62,6 @@ public final class Traffic {
         public void allow(Optional<Sensor> state) {
             allowed.add(state);
             earlier.add(state);
-            withoutLoss.add(state);
             widenings++;
         }
 
@@ -87,12 +81,8 @@ public final class Traffic {
     /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
     public boolean mayHaveAdded;
 
-    /**
-     * The metadata of a new cluster, while the old one may serve beside it. Writes then carry the new token. The old one's answers
-     * are judged by what had been acknowledged at the {@linkplain #noteLoss loss}.
-     */
-    @Nullable
-    public Topology newCluster;
+    /** Lost servers may serve as the old cluster. As in our clients, this alone keeps their replies from counting. */
+    private final GenerationFence fence = new GenerationFence();
 
     private final TestCluster cluster;
     private final Random random;
@@ -166,14 +156,6 @@ public final class Traffic {
                 .doesNotHaveDuplicates());
     }
 
-    /** Keeps what the servers that have just been lost must still show, if they go on by themselves. */
-    public void noteLoss() {
-        for (Known one : known) {
-            one.statesAtLoss = Set.copyOf(one.withoutLoss);
-            one.seqAtLoss = one.seq;
-        }
-    }
-
     public void watchForAdditions() {
         mayHaveAdded =
                 known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
@@ -222,15 +204,14 @@ public final class Traffic {
     private void search(Query query, @Nullable Predicate<Sensor> inScope) {
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
         String server = anyServer();
-        boolean asksOldCluster =
-                newCluster != null && cluster.node(server).topology().epoch() < newCluster.writtenOffAt(server);
-        List<Long> seqs = known.stream()
-                .map(one -> asksOldCluster ? one.seqAtLoss : one.seq)
-                .toList();
-        List<Set<Optional<Sensor>>> states = known.stream()
-                .map(one -> asksOldCluster ? one.statesAtLoss : Set.copyOf(one.allowed))
-                .toList();
+        ClusterGeneration generation = cluster.node(server).topology().generation();
+        List<Long> seqs = known.stream().map(one -> one.seq).toList();
+        List<Set<Optional<Sensor>>> states =
+                known.stream().map(one -> Set.copyOf(one.allowed)).toList();
         cluster.startSearch(server, query).thenAccept(answer -> {
+            if (!fence.admits(generation)) {
+                return;
+            }
             checkNumbers(answer.rows(), seqs);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
@@ -279,18 +260,22 @@ public final class Traffic {
             one.allow(one.restorable);
         }
         IndexNode node = cluster.node(anyServer());
-        Function<IndexNode, CompletableFuture<Void>> write = at -> next.isEmpty()
-                ? at.registry().delete(one.id).thenAccept(_ -> {})
-                : at.registry().put(next.get()).thenAccept(done -> noteVersion(one, done.version()));
-        CompletableFuture<Void> saved = newCluster == null
-                ? write.apply(node)
-                : new TokenHolder(newCluster.operatorTokenHash()).at(node, write);
+        ClusterGeneration generation = node.topology().generation();
+        CompletableFuture<Void> saved = next.isEmpty()
+                ? node.registry().delete(one.id).thenAccept(_ -> {})
+                : node.registry().put(next.get()).thenAccept(done -> {
+                    if (fence.admits(generation)) {
+                        noteVersion(one, done.version());
+                    }
+                });
         Optional<Sensor> restorable = one.restorable;
         saved.thenRun(() -> {
+            if (!fence.admits(generation)) {
+                return;
+            }
             one.busyUntilNanos = 0;
             Predicate<Optional<Sensor>> isOver = state -> !state.equals(next)
                     && !(next.isEmpty() && (state.equals(restorable) || state.equals(one.restorable)));
-            one.withoutLoss.removeIf(isOver);
             if (!beganAtRisk && !atRisk) {
                 one.allowed.removeIf(isOver);
             }

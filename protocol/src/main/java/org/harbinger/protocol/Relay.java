@@ -12,6 +12,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
@@ -56,6 +58,7 @@ public final class Relay implements Receiver {
     private final Airtime airtime;
     private final Semaphore requestRoom = new Semaphore(MOST_WAITING_REQUESTS);
 
+    private final GenerationFence generations = new GenerationFence();
     private final Set<Key> remembered = new HashSet<>();
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
@@ -206,6 +209,9 @@ public final class Relay implements Receiver {
     }
 
     private void answer(Peer from, Request request) {
+        if (!generations.admits(new ClusterGeneration(request.getCluster(), request.getGeneration()))) {
+            return;
+        }
         Asker asker = new Asker(from, request);
         Report.Builder report = Report.newBuilder();
         if (request.getGateway().equals(gateway)) {

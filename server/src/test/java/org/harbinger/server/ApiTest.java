@@ -123,6 +123,18 @@ class ApiTest {
     }
 
     @Test
+    void answersAndTheRefusalOfALookUpStateTheClustersGeneration() throws Exception {
+        Map<String, String> operator = Map.of("Authorization", "Bearer " + token);
+        for (String target : List.of(SEARCH, "/v1/kinds", "/v1/sensors/nobody/estimate")) {
+            var headers = fetch("GET", target, "", operator).headers();
+            assertThat(headers.firstValue("harbinger-generation"))
+                    .hasValue(Long.toHexString(node.topology().clusterId()) + ".0");
+            assertThat(headers.firstValue("access-control-expose-headers").orElseThrow())
+                    .contains("harbinger-generation");
+        }
+    }
+
+    @Test
     void aRouteOrAPolygonIsSearchedInEveryFormatAndPage() throws Exception {
         for (int i = 0; i < 5; i++) {
             ok("PUT", "/v1/sensors/on-route-" + i, "{'kind':'air-monitor','gateway':'g','lat':0,'lon':20.0" + i + "}");

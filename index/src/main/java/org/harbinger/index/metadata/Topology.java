@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -51,6 +52,10 @@ public final class Topology {
     private final SortedMap<Long, GroupEntry> groups;
     private final Map<String, List<ShardRange>> shards;
     private final List<GroupEntry> directoryGroups;
+    /** Whether the cluster has ever had a second server. */
+    private final boolean hasGrown;
+
+    private final ClusterGeneration generation;
 
     private Topology() {
         version = 0;
@@ -65,6 +70,8 @@ public final class Topology {
         groups = Collections.emptySortedMap();
         shards = Map.of();
         directoryGroups = List.of();
+        hasGrown = false;
+        generation = new ClusterGeneration(0, 0);
     }
 
     /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. Groups change all the time, so theirs are patched. */
@@ -103,6 +110,10 @@ public final class Topology {
                         .filter(GroupEntry::hasDirectoryPartition)
                         .sorted(Comparator.comparingInt(GroupEntry::getDirectoryPartition))
                         .toList();
+        hasGrown = old.hasGrown
+                || servers.size() > 1
+                || delta.getEntriesList().stream().anyMatch(entry -> entry.hasServer() && entry.getDeleted());
+        generation = new ClusterGeneration(clusterId(), 2 * epoch() + (hasGrown ? 1 : 0));
     }
 
     /** Rises with every change; 0 until this server has joined a cluster. */
@@ -146,6 +157,14 @@ public final class Topology {
     /** Rises with each forced recovery; 0 if there has been none. */
     public long epoch() {
         return cluster.getEpoch();
+    }
+
+    /**
+     * What clients and gateways are told. It rises at the two events that a folder from before them cannot find out about by
+     * asking the servers that it knows: a forced recovery, and the arrival of a second server.
+     */
+    public ClusterGeneration generation() {
+        return generation;
     }
 
     /** The epoch that last wrote a server off, or 0. What it stored in an earlier one belongs to a lost history. */

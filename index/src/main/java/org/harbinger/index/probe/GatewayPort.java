@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.runtime.Endpoint;
@@ -21,9 +23,11 @@ public final class GatewayPort {
 
     private final Map<Long, Consumer<Report>> listeners = new ConcurrentHashMap<>();
     private final AtomicLong malformed = new AtomicLong();
+    private final Supplier<ClusterGeneration> generation;
     private final Endpoint endpoint;
 
-    public GatewayPort(Network network) {
+    public GatewayPort(Network network, Supplier<ClusterGeneration> generation) {
+        this.generation = generation;
         endpoint = network.dial(this::receive);
     }
 
@@ -36,7 +40,12 @@ public final class GatewayPort {
     }
 
     void send(String address, Request request) {
-        endpoint.send(address, new Identity(Role.GATEWAY, request.getGateway()), request.toByteArray());
+        ClusterGeneration own = generation.get();
+        Request stamped = request.toBuilder()
+                .setCluster(own.cluster())
+                .setGeneration(own.number())
+                .build();
+        endpoint.send(address, new Identity(Role.GATEWAY, request.getGateway()), stamped.toByteArray());
     }
 
     private void receive(Peer from, byte[] frame) {

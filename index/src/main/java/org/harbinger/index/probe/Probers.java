@@ -32,7 +32,7 @@ public final class Probers implements ShardLeader.Factory {
         this.clock = clock;
         this.replicas = replicas;
         this.topology = topology;
-        this.port = new GatewayPort(host.network());
+        this.port = new GatewayPort(host.network(), () -> topology.get().generation());
         this.timers = host.loops().stream()
                 .map(loop -> new BatchTimer(loop, host.clock(), 0))
                 .toList();

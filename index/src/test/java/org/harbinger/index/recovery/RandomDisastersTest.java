@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +108,7 @@ class RandomDisastersTest {
             cluster.await(cluster.admin().drain(drained, true));
         }
         traffic.run(random.nextInt(1_000));
+        boolean behindHasMetadata = hasACopyOfTheMetadata(behind);
         boolean cutOff = random.nextInt(3) == 0;
         if (cutOff) {
             tell("cut off " + behind);
@@ -124,7 +124,11 @@ class RandomDisastersTest {
                 .filter(this::hasACopyOfTheMetadata)
                 .filter(this::votesInEveryCopyOfTheMetadata)
                 .toList();
-        holders.subList(1, holders.size()).forEach(this::lose);
+        List<String> victims = new ArrayList<>(holders.subList(1, holders.size()));
+        if (!behindHasMetadata && !keepingMetadata.isEmpty() && victims.containsAll(keepingMetadata)) {
+            victims.remove(keepingMetadata.getFirst()); // A drain has taken the survivor's copy away.
+        }
+        victims.forEach(this::lose);
         cluster.sim.network().heal();
         // Without any copy of the metadata, only a new cluster helps.
         boolean metadataIsElsewhere = cluster.running().stream()
@@ -142,7 +146,6 @@ class RandomDisastersTest {
             stop(behind);
             wipe(behind);
         }
-        traffic.noteLoss();
         List<String> metadataVoters = List.copyOf(metadata.membersOf(Topology.METADATA_GROUP));
         long metadataVotersLeft = metadataVoters.stream()
                 .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))
@@ -202,10 +205,7 @@ class RandomDisastersTest {
     private CompletableFuture<?> forceRecovery() {
         String server = traffic.anyServer();
         tell("recover on " + server + " without " + lost);
-        // The lost servers will boot, and only a cluster of three is sure to wait for its survivor then.
-        return cluster.node(server)
-                .admin()
-                .forceRecovery(List.copyOf(lost), "hash at " + cluster.sim.nowNanos(), servers.size() == 3);
+        return cluster.node(server).admin().forceRecovery(List.copyOf(lost));
     }
 
     private boolean isRecovering() {
@@ -239,11 +239,6 @@ class RandomDisastersTest {
     }
 
     private void bringLostBack() {
-        Topology recovered = cluster.running().stream()
-                .map(server -> cluster.node(server).topology())
-                .max(Comparator.comparingLong(Topology::version))
-                .orElseThrow();
-        traffic.newCluster = recovered.cluster().getRepairs().hasOldCluster() ? recovered : null;
         traffic.run(random.nextInt(random.nextBoolean() ? 500 : 20_000));
         List<String> away = random.nextInt(3) == 0 ? cluster.running() : List.of();
         away.forEach(this::stop);
@@ -253,12 +248,6 @@ class RandomDisastersTest {
         traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
         disturb();
         traffic.run(5_000);
-        if (traffic.newCluster != null) {
-            traffic.newCluster = null;
-            persist(
-                    "the word that the old cluster has stopped",
-                    () -> cluster.admin().forceRecovery(List.of()));
-        }
     }
 
     /** Whatever is absent, and should not be, must be owned up to. */

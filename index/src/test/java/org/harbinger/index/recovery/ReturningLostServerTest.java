@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
@@ -19,6 +20,7 @@ import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two servers lose power while the third is away, and the operator forces a recovery from the third. When the power is
@@ -31,6 +33,7 @@ class ReturningLostServerTest {
     private final List<Sensor> sensors = new ArrayList<>(cluster.register(120));
     private List<String> lost = LOST;
     private TokenHolder writer = TokenHolder.FIRST;
+    private boolean writerMovesOn = true;
 
     @Test
     void shouldKeepWhatWasAcknowledgedAfterTheRecovery() {
@@ -134,6 +137,10 @@ class ReturningLostServerTest {
     /** To the lost servers this is a power cut beside a dead server, so they go on as the old cluster. */
     @Test
     void shouldAcknowledgeNothingToTheNewTokenOfASurvivorWhoseCopiesHadAllBeenReplaced() {
+        writeBesideAReplacedSurvivor();
+    }
+
+    private void writeBesideAReplacedSurvivor() {
         cluster.start("s3");
         cluster.settle();
         String survivor =
@@ -142,7 +149,7 @@ class ReturningLostServerTest {
         cluster.runSeconds(90);
 
         recoverFrom(survivor);
-        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        moveOnTo(survivor);
         writeWhileTheSurvivorIsAway(survivor);
     }
 
@@ -158,7 +165,7 @@ class ReturningLostServerTest {
         cluster.await(cluster.admin().removeServer(survivor));
 
         recoverFrom(survivor);
-        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        moveOnTo(survivor);
         writeWhileTheSurvivorIsAway(survivor);
     }
 
@@ -197,7 +204,11 @@ class ReturningLostServerTest {
 
     /** It was given the metadata after the cluster's creation, and had lost it again. */
     @Test
-    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHeldTheMapOnlyForAWhile() {
+    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHeldTheMetadataOnlyForAWhile() {
+        writeBesideASurvivorThatHeldTheMetadataForAWhile();
+    }
+
+    private void writeBesideASurvivorThatHeldTheMetadataForAWhile() {
         cluster.await(cluster.admin().changeSettings(settings -> settings.withReplicas(3, 3)));
         List.of("s3", "s4").forEach(cluster::start);
         cluster.settle();
@@ -214,8 +225,40 @@ class ReturningLostServerTest {
         cluster.runSeconds(90);
 
         recoverFrom(survivor);
-        writer = new TokenHolder(cluster.node(survivor).topology().operatorTokenHash());
+        moveOnTo(survivor);
         writeWhileTheSurvivorIsAway(survivor);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
+            withExceptions = AssertionError.class)
+    void shouldLoseNoWriteWithTheOldTokenBesideASurvivorWhoseCopiesHadAllBeenReplaced() {
+        writerMovesOn = false;
+        writeBesideAReplacedSurvivor();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
+            withExceptions = AssertionError.class)
+    void shouldLoseNoWriteWithTheOldTokenBesideASurvivorThatHeldTheMetadataOnlyForAWhile() {
+        writerMovesOn = false;
+        writeBesideASurvivorThatHeldTheMetadataForAWhile();
+    }
+
+    /** The writer takes the new token, and a client that keeps the old one has a reply from the new cluster. */
+    private void moveOnTo(String survivor) {
+        if (writerMovesOn) {
+            GenerationFence client = new GenerationFence();
+            Topology recovered = cluster.node(survivor).topology();
+            writer = new TokenHolder(recovered.operatorTokenHash());
+            assertThat(client.admits(recovered.generation())).isTrue();
+            assertThat(lost)
+                    .as("generations that the client still takes")
+                    .noneMatch(server ->
+                            client.admits(cluster.node(server).topology().generation()));
+        }
     }
 
     private void recoverFrom(String survivor) {

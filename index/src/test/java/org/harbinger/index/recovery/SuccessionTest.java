@@ -43,6 +43,21 @@ class SuccessionTest {
     }
 
     @Test
+    void shouldHaveGatewaysRefuseTheOldClusterEvenWhileTheyArePaused() {
+        List<String> lost = lose(4);
+        cluster.await(recover(lost, false));
+        cluster.runSeconds(5);
+        cluster.machine("s4").losePower();
+
+        startAfter(cluster, lost, 0);
+
+        assertThat(cluster.search("s0", TestCluster.everything()).complete())
+                .as("the old cluster serves")
+                .isTrue();
+        assertThat(sensorsReadAfter(5)).isZero();
+    }
+
+    @Test
     void shouldPauseNothingIfTheOperatorSaysAtOnceThatTheOldClusterHasStopped() {
         cluster.await(recover(lose(3), true));
 

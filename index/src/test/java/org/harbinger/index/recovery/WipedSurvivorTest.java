@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
@@ -13,6 +14,7 @@ import org.harbinger.index.TokenHolder;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lost servers start on their folders. The survivor has a new disk, and the servers that took their places are away. */
 class WipedSurvivorTest {
@@ -51,6 +53,17 @@ class WipedSurvivorTest {
         cluster.machine("s2").disk().restore(before);
 
         assertOldClusterRefusesNewToken();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
+            withExceptions = AssertionError.class)
+    void shouldAcknowledgeNothingToTheOldTokenThereEither() {
+        SimDisk.Image before = recoverAndStop();
+        cluster.machine("s2").disk().restore(before);
+
+        assertKept(writeOnTheFirstThree());
     }
 
     @Test
@@ -101,8 +114,13 @@ class WipedSurvivorTest {
 
     private void assertOldClusterRefusesNewToken() {
         List<String> first = List.of("s0", "s1", "s2");
+        GenerationFence client = new GenerationFence();
+        assertThat(client.admits(cluster.node("s3").topology().generation())).isTrue();
         first.forEach(cluster::start);
         cluster.runSeconds(20);
+        assertThat(first)
+                .noneMatch(
+                        server -> client.admits(cluster.node(server).topology().generation()));
         Sensor late = TestCluster.sensor("late", new Random(3));
         for (String server : first) {
             assertThat(cluster.refusal(OPERATOR.at(

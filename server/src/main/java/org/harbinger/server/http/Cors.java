@@ -5,13 +5,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.stream.Collectors;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.wire.SearchUrl;
 
 /** Lets pages from any origin call what apps may call. That is safe because no route trusts a cookie. */
 final class Cors {
     private static final AsciiString ANY = AsciiString.cached("*");
-    private static final AsciiString EXPOSED =
-            AsciiString.cached(HttpHeaderNames.RETRY_AFTER + "," + SearchUrl.MAX_AGE_HEADER);
+    private static final AsciiString EXPOSED = AsciiString.cached(
+            HttpHeaderNames.RETRY_AFTER + "," + SearchUrl.MAX_AGE_HEADER + "," + ClusterGeneration.HEADER);
 
     private Cors() {}
 

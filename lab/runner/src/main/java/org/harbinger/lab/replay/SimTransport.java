@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
 import org.harbinger.api.Answer;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SpareRows;
@@ -117,18 +118,24 @@ final class SimTransport implements Transport {
                 ? SearchUrl.parse(url.parameters())
                 : SearchUrl.parse(url.parameters(), SearchBody.parse(message.body()));
         String app = message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
+        ClusterGeneration generation = life.node().topology().generation();
         return Futures.attempt(() -> life.node().search(query, app, on))
                 .handle((answer, failure) ->
-                        failure == null ? encode(query, answer, arrivedNanos, clock) : refuse(failure));
+                        failure == null ? encode(query, answer, arrivedNanos, clock, generation) : refuse(failure));
     }
 
-    private Line.Response encode(Query query, Answer found, long arrivedNanos, ServerClock clock) {
+    private Line.Response encode(
+            Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
         Answer answer = withRows ? found : AsSent.emptied(found);
         AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
         encoder.nextPiece(scratch, Integer.MAX_VALUE);
         encoder.appendTail(scratch, clock::expiredThroughNanos, rig.simulation()::nowMillis);
         SpareRows.giveBack(found.rows());
-        Map<String, String> headers = Map.of(SearchUrl.MAX_AGE_HEADER, Integer.toString(found.kindMaxAgeSeconds()));
+        Map<String, String> headers = Map.of(
+                SearchUrl.MAX_AGE_HEADER,
+                Integer.toString(found.kindMaxAgeSeconds()),
+                ClusterGeneration.HEADER,
+                generation.toString());
         return new Line.Response(
                 200, headers::get, Arrays.copyOf(scratch.array(), scratch.size()), scratch.size(), scratch.size());
     }
