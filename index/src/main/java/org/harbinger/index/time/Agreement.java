@@ -17,7 +17,7 @@ record Agreement(int asked, List<Answer> answers) {
     static final long APART_MILLIS = 2_000;
 
     /** See time.proto. */
-    record Answer(long own, long wall, boolean inDoubt, boolean mayBeBehind, long lostTracks) {
+    record Answer(long own, long wall, boolean inDoubt, boolean mayBeBehind, long lostTracks, boolean confirmed) {
         boolean keeps(long lead) {
             return !mayBeBehind && isNear(own, lead);
         }
@@ -61,7 +61,15 @@ record Agreement(int asked, List<Answer> answers) {
                 && (count(keptIt) > 0 || (wall > own && isMost(1 + count(shows))));
     }
 
-    /** The time to go by. A confirmed one stands while those who said nothing could still give it a majority. */
+    /** Whether every server that answered keeps this time. */
+    boolean allKeep(long lead) {
+        return answers.stream().allMatch(answer -> answer.keeps(lead));
+    }
+
+    /**
+     * The time to go by. One that a majority has confirmed stands while those who said nothing could still give it a majority.
+     * That holds whether it was confirmed to this server or to another, since a server that has just started remembers nothing.
+     */
     Choice choose(long own, Choice before) {
         List<Long> leads = Stream.concat(
                         Stream.of(own),
@@ -77,9 +85,14 @@ record Agreement(int asked, List<Answer> answers) {
             }
         }
         long silent = asked + 1L - leads.size();
-        return before.confirmed && isMost(near(before.lead, leads) + silent)
-                ? before
-                : new Choice(leads.getFirst(), false);
+        Stream<Choice> theirs = answers.stream()
+                .filter(answer -> !answer.mayBeBehind)
+                .map(answer -> new Choice(answer.own, answer.confirmed))
+                .sorted(Comparator.comparingLong(Choice::lead).reversed());
+        return Stream.concat(Stream.of(before), theirs)
+                .filter(time -> time.confirmed && isMost(near(time.lead, leads) + silent))
+                .findFirst()
+                .orElse(new Choice(leads.getFirst(), false));
     }
 
     private static long near(long lead, List<Long> leads) {

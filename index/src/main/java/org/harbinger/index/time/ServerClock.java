@@ -48,6 +48,7 @@ public final class ServerClock implements Clock {
     private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
     private volatile long lostTracks;
     private volatile boolean compared;
+    private volatile boolean firstAnswerAgreed;
     private volatile boolean leadsAlone;
 
     // Only for the loop.
@@ -101,9 +102,10 @@ public final class ServerClock implements Clock {
         return doubtedMillis(judged) > 0;
     }
 
+    /** A server that has just started gives none until another has agreed with its time, or all have had their say. */
     @Override
     public boolean givesAges() {
-        return !isInDoubt() && !hasJustLostTrack();
+        return (compared || firstAnswerAgreed) && !isInDoubt() && !hasJustLostTrack();
     }
 
     /**
@@ -143,6 +145,9 @@ public final class ServerClock implements Clock {
                 .setWallMs(system.wallMillis())
                 .setLostTracks(lostTracks)
                 .setInDoubt(doubtedMillis > 0)
+                .setConfirmed(doubtedMillis == 0
+                        && known.time.confirmed()
+                        && Agreement.isNear(leadOf(steady), known.time.lead()))
                 .setMayBeBehind(
                         hasJustLostTrack() || mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
                 .build();
@@ -184,7 +189,7 @@ public final class ServerClock implements Clock {
         askedMillis = monotonicMillis();
         sleptWhenAskedMillis = sleptMillis;
         var _ = witnesses
-                .ask(judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : one -> judgeFirst(one, thisRound))
+                .ask(judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : this::noteFirst)
                 .thenAcceptAsync(
                         all -> {
                             if (thisRound == round) {
@@ -198,11 +203,11 @@ public final class ServerClock implements Clock {
                         loop);
     }
 
-    /** A server that has just started does not wait for those who are slow to answer. */
-    private void judgeFirst(Agreement one, int ofRound) {
+    /** If the first answer agrees, ages need not wait for slower ones. If it does not, nothing says yet which of the two is wrong. */
+    private void noteFirst(Agreement one) {
         loop.execute(() -> {
-            if (!everAnswered && !isInDoubt()) {
-                judge(one, ofRound);
+            if (!everAnswered) {
+                firstAnswerAgreed = one.allKeep(leadOf(steady));
             }
             everAnswered = true;
         });

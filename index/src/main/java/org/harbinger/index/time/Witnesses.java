@@ -65,7 +65,8 @@ final class Witnesses {
                                     theirs.getWallMs() - nowMillis,
                                     theirs.getInDoubt(),
                                     theirs.getMayBeBehind(),
-                                    theirs.getLostTracks()));
+                                    theirs.getLostTracks(),
+                                    theirs.getConfirmed()));
                 });
     }
 }

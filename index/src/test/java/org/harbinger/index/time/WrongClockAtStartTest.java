@@ -114,6 +114,39 @@ class WrongClockAtStartTest {
         }
     }
 
+    /** Burn seed 25004107. Two right clocks of four are no majority, but they remember having had one. */
+    @Test
+    void shouldGoByTheOthersTimeWhileTooFewAnswerForAMajority() {
+        TestCluster cluster = new TestCluster(1, 4);
+        cluster.runSeconds(5);
+        cluster.machine("s3").crash();
+
+        restart(cluster, Duration.ofHours(9));
+
+        assertThat(cluster.node("s0").clock().wallMillis() - cluster.sim.nowMillis())
+                .isBetween(-2_000L, 2_000L);
+    }
+
+    @Test
+    void shouldGiveNoAgeByAWrongClockThatHappensToAnswerFirst() {
+        TestCluster cluster = new TestCluster(1, 3);
+        restart(cluster, Duration.ofHours(9));
+        cluster.machine("s1").crash();
+        cluster.machine("s2").pause();
+        cluster.sim.after(Duration.ofMillis(100), cluster.machine("s2")::resume);
+
+        cluster.start("s1");
+
+        ServerClock clock = cluster.node("s1").clock();
+        for (int look = 0; look < 100; look++) {
+            cluster.sim.runFor(Duration.ofMillis(10));
+            if (clock.givesAges()) {
+                assertThat(clock.wallMillis() - cluster.sim.nowMillis()).isBetween(-2_000L, 2_000L);
+            }
+        }
+        assertThat(clock.givesAges()).isTrue();
+    }
+
     @Test
     void shouldRefuseAModelFromTheFutureOnAServerWhoseClockIsAhead() {
         TestCluster cluster = new TestCluster(1, 3);
