@@ -2,7 +2,9 @@ package org.harbinger.cluster;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,6 +23,12 @@ public interface Roster {
 
     /** The last forced recovery that this folder's contents are part of. */
     long epoch();
+
+    /** The other servers that this one's command line names. */
+    List<String> seeds();
+
+    /** The servers that have just been heard to run on an empty folder, which has joined no cluster yet. */
+    Set<String> serversWithoutCluster();
 
     /** Ties this folder to a cluster. Completes once that is on the disk. */
     CompletableFuture<Void> belongTo(long clusterId);

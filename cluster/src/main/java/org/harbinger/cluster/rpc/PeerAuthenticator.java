@@ -1,6 +1,5 @@
 package org.harbinger.cluster.rpc;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Collection;
@@ -59,6 +58,7 @@ public final class PeerAuthenticator implements Roster {
     private final Contests contests;
     private final VersionNegotiation versions;
     private final Set<String> reportedStrangers = ConcurrentHashMap.newKeySet();
+    private final Set<String> removed = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn;
     private volatile Function<String, Duration> patience = _ -> Duration.ofSeconds(30);
     private volatile Supplier<CompletableFuture<Void>> forget = CompletableFuture::allOf;
@@ -146,8 +146,16 @@ public final class PeerAuthenticator implements Roster {
     }
 
     private synchronized void join(Frame frame) {
-        if (identity.cluster() == 0 && seeds.allowJoining(frame.getFrom())) {
+        if (identity.cluster() != 0) {
+            return;
+        }
+        if (seeds.allowJoining(frame.getFrom(), noticeIn(frame).getRemovedList())) {
             identity.setCluster(frame.getClusterId());
+            return;
+        }
+        List<String> silentSeeds = seeds.toAskAbout(frame.getFrom());
+        if (!silentSeeds.isEmpty()) {
+            greet(frame.getFrom(), frame.getFromAddress(), silentSeeds);
         }
     }
 
@@ -156,12 +164,13 @@ public final class PeerAuthenticator implements Roster {
         Holder sender =
                 new Holder(frame.getFrom(), frame.getFromAddress(), frame.getFromFolder(), frame.getFromTenure());
         boolean isNotice = frame.getKind() == Frame.Kind.NOTICE;
-        Notice notice = isNotice ? parse(frame.getPayload()) : Notice.getDefaultInstance();
+        Notice notice = noticeIn(frame);
         boolean mayAnswer = !isNotice || notice.getWantsAnswer();
         // A notice has the same form in every version, and tells its sender's.
         if (!epochs.admits(sender.server(), frame.getEpoch()) || !(versions.admits(frame) || isNotice)) {
             if (mayAnswer) {
-                peer.send(notice(sender.server(), Notice.newBuilder()).toByteArray());
+                peer.send(notice(sender.server(), Notice.newBuilder().addAllRemoved(removedAmong(notice)))
+                        .toByteArray());
             }
             return false;
         }
@@ -187,9 +196,23 @@ public final class PeerAuthenticator implements Roster {
                     .map(identity::holderOf)
                     .filter(Objects::nonNull)
                     .forEach(found -> answer.addFound(ServerIdentity.entry(found)));
-            peer.send(notice(sender.server(), answer).toByteArray());
+            peer.send(notice(sender.server(), answer.addAllRemoved(removedAmong(notice)))
+                    .toByteArray());
         }
         return holds && !isNotice && isOpen();
+    }
+
+    /** A name that has been heard since its removal may be in use again. */
+    private List<String> removedAmong(Notice question) {
+        return question.getWantedList().stream()
+                .filter(server -> removed.contains(server) && identity.holderOf(server) == null)
+                .toList();
+    }
+
+    /** The operator has removed a server from the cluster. */
+    void noteRemoval(String server) {
+        removed.add(server);
+        identity.forget(server);
     }
 
     /** Calls the holder's address, and gives what to tell the challenger. At that very address, the call says it all. */
@@ -245,6 +268,16 @@ public final class PeerAuthenticator implements Roster {
     @Override
     public long clusterId() {
         return identity.cluster();
+    }
+
+    @Override
+    public List<String> seeds() {
+        return seeds.names();
+    }
+
+    @Override
+    public Set<String> serversWithoutCluster() {
+        return seeds.withoutCluster();
     }
 
     @Override
@@ -320,9 +353,11 @@ public final class PeerAuthenticator implements Roster {
                 .build();
     }
 
-    private static Notice parse(ByteString payload) {
+    private static Notice noticeIn(Frame frame) {
         try {
-            return Notice.parseFrom(payload);
+            return frame.getKind() == Frame.Kind.NOTICE
+                    ? Notice.parseFrom(frame.getPayload())
+                    : Notice.getDefaultInstance();
         } catch (InvalidProtocolBufferException malformed) {
             LOG.warn("Dropped a malformed notice: {}", malformed.toString());
             return Notice.getDefaultInstance();

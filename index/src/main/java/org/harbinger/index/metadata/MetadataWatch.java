@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.harbinger.cluster.Cluster;
@@ -136,6 +137,11 @@ public final class MetadataWatch {
         return replica == null || replica.status().incomplete()
                 ? List.of()
                 : replica.status().voters();
+    }
+
+    /** See {@link Roster#serversWithoutCluster}. */
+    Set<String> serversWithoutCluster() {
+        return roster.serversWithoutCluster();
     }
 
     public Absence absence() {

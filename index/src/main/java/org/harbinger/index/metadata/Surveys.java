@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -116,6 +117,11 @@ public final class Surveys {
     public <T> CompletableFuture<SortedMap<String, T>> of(
             Collection<String> servers, Service question, Parser<T> parser) {
         return ask(servers, question).thenApply(replies -> parse(replies, parser));
+    }
+
+    /** Call it after a survey. These servers gave no reply only because they have yet to join the cluster. */
+    public Set<String> serversWithoutCluster() {
+        return watch.serversWithoutCluster();
     }
 
     private List<String> holdersMissingFrom(Map<String, ?> replies) {

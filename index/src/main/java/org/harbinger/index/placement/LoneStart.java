@@ -1,6 +1,9 @@
 package org.harbinger.index.placement;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Roster;
@@ -18,8 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Guards a server whose folder knows of no other server, since that may be a copy from before the cluster grew. It has nobody to
- * ask, so it first gives the others time to call, and its seeds time to answer. If they turn up only after it has gone on
- * alone, it sets its folder aside and joins them empty. Thread-safe.
+ * ask, so it first gives the others time to call, and its seeds time to answer. After a reboot or a long stop it waits for
+ * any seed that its folder does not know, since the command line may be newer than the folder. If the others turn up only after it
+ * has gone on alone, it sets its folder aside and joins them empty. Thread-safe.
  */
 public final class LoneStart {
     private static final Logger LOG = LoggerFactory.getLogger(LoneStart.class);
@@ -49,6 +53,18 @@ public final class LoneStart {
                     : Futures.done();
         }
         return listened;
+    }
+
+    /** Why this server must not lead alone after a long absence, now that these servers have answered it. */
+    Optional<String> doubt(Set<String> answered) {
+        List<String> silent = roster.seeds().stream()
+                .filter(seed -> isStranger(seed) && !answered.contains(seed))
+                .sorted()
+                .toList();
+        return isAlone() && !silent.isEmpty()
+                ? Optional.of("no answer from " + String.join(", ", silent)
+                        + ", which its command line names and its data folder does not know; that may be an old copy")
+                : Optional.empty();
     }
 
     private void lookLater() {

@@ -87,9 +87,11 @@ public final class MetadataWitnesses implements Witnesses {
         // After a long absence every server gets its time to answer, since any may know of a recovery.
         boolean mayHurry = !absence.isLong() && known(this::neverJoined).isEmpty();
         return consult(seats -> mayHurry && seats.doubt(false).isEmpty()).thenApply(seats -> {
-            seats.doubt(absence.isLong()).ifPresent(why -> {
-                throw new Doubt(why);
-            });
+            seats.doubt(absence.isLong())
+                    .or(() -> loneStart.doubt(seats.replies().keySet()).filter(_ -> absence.isLong()))
+                    .ifPresent(why -> {
+                        throw new Doubt(why);
+                    });
             return known(name -> seats.replies().containsKey(name) || !neverJoined(name));
         });
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.harbinger.api.Answer;
+import org.harbinger.api.GenerationFence;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,8 +36,51 @@ class FoundersOldDiskTest {
     }
 
     @Test
+    void shouldWaitForTheSeedsOnItsCommandLineWhileTheOthersAreDown() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        cluster.start("s0", List.of("s0", "s1", "s2"));
+        cluster.runSeconds(20);
+
+        assertThat(cluster.search("s0", TestCluster.everything()).complete()).isFalse();
+        cluster.refusal(cluster.registry().delete("d0"));
+        MetadataWaits.assertWaitsFor(cluster, "s1, s2");
+        MetadataWaits.startAfter(cluster, List.of("s1", "s2"), 0);
+        cluster.settle();
+        assertThat(cluster.listAll()).hasSize(21);
+    }
+
+    @Test
+    void shouldGoOnWithoutThoseSeedsIfTheOperatorSaysSo() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.start("s0", List.of("s0", "s1", "s2"));
+        cluster.runSeconds(20);
+
+        MetadataWaits.goOn(cluster);
+
+        assertThat(cluster.listAll()).hasSize(20);
+    }
+
+    @Test
+    void shouldBeRefusedWithoutSeedsByTheClientsAndGatewaysThatKnewTheOthers() {
+        GenerationFence client = new GenerationFence();
+        assertThat(client.admits(cluster.node().topology().generation())).isTrue();
+        Sensor sensor = cluster.await(cluster.registry().get("d0")).sensor();
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.runSeconds(1);
+        cluster.transmissions.clear();
+
+        MetadataWaits.startAfter(cluster, List.of("s0"), 0);
+
+        assertThat(cluster.demand(sensor).complete()).as("it serves").isTrue();
+        assertThat(cluster.transmissions).isEmpty();
+        assertThat(client.admits(cluster.node().topology().generation())).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "while nobody calls it, the founder sees exactly what a cluster of one sees after a restart",
+            value =
+                    "with no seeds, and while nobody calls it, the founder sees exactly what a cluster of one sees after a restart",
             withExceptions = AssertionError.class)
     void shouldGiveNoneWhileTheOthersAreDownEither() {
         cluster.running().forEach(server -> cluster.machine(server).losePower());

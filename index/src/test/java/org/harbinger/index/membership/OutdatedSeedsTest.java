@@ -1,0 +1,60 @@
+package org.harbinger.index.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.admin.ClusterStatus.Problem;
+import org.junit.jupiter.api.Test;
+
+/** The seeds are s0, s1 and s2. The last has died, and the other two then lose their disks. */
+class OutdatedSeedsTest {
+    private static final List<String> WIPED = List.of("s0", "s1");
+
+    private final TestCluster cluster = new TestCluster(1, 6);
+    private final List<Sensor> sensors = cluster.register(20);
+
+    OutdatedSeedsTest() {
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(45);
+    }
+
+    @Test
+    void shouldJoinByThemselvesIfTheDeadSeedHasBeenRemoved() {
+        cluster.await(cluster.admin().removeServer("s2"));
+
+        wipeTwo();
+
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldOtherwiseBeNamedAsEmptyAndNotAsLost() {
+        cluster.machine("s3").crash();
+        cluster.machine("s4").crash();
+        List.of("s3", "s4").forEach(cluster::start);
+
+        wipeTwo();
+
+        List<Problem> problems =
+                cluster.await(cluster.node("s5").admin().status()).problems();
+        assertThat(problems.getFirst().what()).contains("no leader");
+        assertThat(problems.getFirst().action()).contains("s0 and s1", "--seed").doesNotContain("recover");
+        assertThat(problems)
+                .map(Problem::what)
+                .anyMatch(what -> what.startsWith("Server s0 is running on an empty data folder"))
+                .noneMatch(what -> what.contains("s0 does not answer"));
+    }
+
+    private void wipeTwo() {
+        for (String server : WIPED) {
+            cluster.machine(server).losePower();
+            cluster.machine(server).disk().wipe();
+            cluster.start(server);
+        }
+        cluster.runSeconds(10);
+    }
+}
