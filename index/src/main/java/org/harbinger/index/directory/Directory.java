@@ -63,6 +63,7 @@ public final class Directory implements Registry {
     private final ModelWriter models;
     private final PushWriter pushes;
     private final Reconciler reconciler;
+    private final ShareRecount recount;
     private final MetadataWriter metadataWriter;
     private final BulkPacer pacer;
 
@@ -85,17 +86,23 @@ public final class Directory implements Registry {
         Handover handover = new Handover(partitions, shards, metadata, clock);
         this.resolver = new Resolver(partitions, shards, handover);
         this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
+        this.recount = new ShareRecount(host, versions, metadata, partitions, resolver);
         this.sensors = new SensorWriter(
                 partitions,
                 resolver,
                 handover,
-                new ShareClaims(host, partitions, resolver),
+                new ShareClaims(partitions, recount),
                 metadataWriter,
                 host.background());
         this.models = new ModelWriter(resolver, sensors, shards, metadataWriter);
         this.pushes = new PushWriter(host, partitions, shards, handover, metadata, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, metadata);
-        new IntentSweeper(host, replicas, metadata, handover, new ShareSweeper(host, metadata, partitions, resolver))
+        new IntentSweeper(
+                        host,
+                        replicas,
+                        metadata,
+                        handover,
+                        new ShareSweeper(host, metadata, partitions, resolver, recount))
                 .start();
     }
 
@@ -345,14 +352,14 @@ public final class Directory implements Registry {
         return Futures.discard(fenceGateway("", metadataVersion, deadline));
     }
 
-    /** The same for the metadata of a forced recovery. No change from before that is finished any more. */
-    public CompletableFuture<Boolean> fenceForRecovery(Topology held, RetryDeadline deadline) {
-        return partitions.fence(
-                KindFence.newBuilder()
-                        .setMetadataVersion(held.version())
-                        .setVersionFloor(Recoveries.versionFloor(held.epoch()))
-                        .build(),
-                deadline);
+    /** The same for the metadata of a forced recovery. No change from before that is finished any more,
+     * and the partitions that were forced forget their shares of devices. */
+    public CompletableFuture<Void> fenceForRecovery(Topology held, RetryDeadline deadline) {
+        KindFence fence = KindFence.newBuilder()
+                .setMetadataVersion(held.version())
+                .setVersionFloor(Recoveries.versionFloor(held.epoch()))
+                .build();
+        return partitions.fence(fence, deadline).thenCompose(_ -> Futures.discard(recount.forgetForced(held)));
     }
 
     /** Stamps writes to the metadata as this stamps those to sensors. */

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -103,6 +104,13 @@ final class SensorWriter {
             boolean gone =
                     topology.gateway(gateway) == null || topology.cluster().containsClosedGateways(gateway);
             return gone && !gateway.isEmpty() ? refused(beingDeleted("gateway", gateway)) : this;
+        }
+
+        /** This plan, which must have an intent, with a note that the sensor is not to be read for an hour. */
+        Plan resting() {
+            Intent.Builder noted = Objects.requireNonNull(intent).toBuilder();
+            noted.getSensorBuilder().setRestsAnHour(true);
+            return new Plan(outcome, noted.build(), room);
         }
 
         /** This plan, with a note to give up the ledger if it takes the sensor away from a shared gateway. */
@@ -330,15 +338,20 @@ final class SensorWriter {
                                 found.get(i),
                                 intent.getSensor(),
                                 leapt(found.get(i).row().getEpoch(), topology) + 1)));
-        return shares.claim(writes, call == null, topology, deadline)
-                .thenApply(refusals -> IntStream.range(0, plans.size())
+        return shares.claim(writes, call == null, deadline)
+                .thenApply(grants -> IntStream.range(0, plans.size())
                         .mapToObj(i -> {
                             Row row = found.get(i).row();
-                            Refusal refusal = refusals.get(row.getId());
+                            Refusal refusal = grants.refusals().get(row.getId());
                             if (refusal != null && call != null && call.mayHaveSaved(plans.get(i), row)) {
                                 throw refusal.inDoubt();
                             }
-                            return refusal == null ? plans.get(i) : Plan.refused(refusal);
+                            if (refusal != null) {
+                                return Plan.refused(refusal);
+                            }
+                            return grants.resting().contains(row.getId())
+                                    ? plans.get(i).resting()
+                                    : plans.get(i);
                         })
                         .toList());
     }

@@ -1,24 +1,21 @@
 package org.harbinger.index.directory;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
-import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Share;
-import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
-import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Registration;
-import org.harbinger.runtime.Host;
 
 /** Claims a sensor's share of its device in the {@link ShareTable}, before the write that needs it is recorded. Thread-safe. */
 final class ShareClaims {
@@ -48,41 +45,48 @@ final class ShareClaims {
         }
     }
 
-    private final Host host;
-    private final DirectoryCalls directory;
-    private final Resolver resolver;
-    private CompletableFuture<?> recounting = Futures.done();
+    /**
+     * What became of some writes' claims, by id.
+     *
+     * @param refusals of those whose device has no room
+     * @param resting those that have their share, but must not be read for an hour
+     */
+    record Grants(Map<String, Refusal> refusals, Set<String> resting) {}
 
-    ShareClaims(Host host, DirectoryCalls directory, Resolver resolver) {
-        this.host = host;
+    private final DirectoryCalls directory;
+    private final ShareRecount recount;
+
+    ShareClaims(DirectoryCalls directory, ShareRecount recount) {
         this.directory = directory;
-        this.resolver = resolver;
+        this.recount = recount;
     }
 
-    /** Gives the refusal, by id, of each write whose device has no room. Writes that name no device cost no call. */
-    CompletableFuture<Map<String, Refusal>> claim(
-            Stream<Write> writes, boolean dryRun, Topology topology, RetryDeadline deadline) {
+    /** Writes that name no device cost no call. */
+    CompletableFuture<Grants> claim(Stream<Write> writes, boolean dryRun, RetryDeadline deadline) {
         List<Share> claims = writes.flatMap(Write::claims).toList();
         if (claims.isEmpty()) {
-            return CompletableFuture.completedFuture(Map.of());
+            return CompletableFuture.completedFuture(new Grants(Map.of(), Set.of()));
         }
         return directory
                 .commitShares(dryRun ? Step.STEP_CHECK : Step.STEP_CLAIM, claims, deadline)
                 .thenApply(verdicts -> {
                     if (verdicts.stream().anyMatch(ShareVerdict::getNeedsRecount)) {
-                        startRecount(topology);
+                        recount.start();
                         throw RetryDeadline.notYet(
                                 "the shares of devices are being counted again after a forced recovery");
                     }
                     Map<String, Refusal> refusals = new HashMap<>();
+                    Set<String> resting = new HashSet<>();
                     for (int i = 0; i < claims.size(); i++) {
                         if (verdicts.get(i).getInTheWayCount() > 0) {
                             refusals.put(
                                     claims.get(i).getSensor(),
                                     noRoom(claims.get(i), verdicts.get(i).getInTheWayList()));
+                        } else if (verdicts.get(i).getRestsAnHour()) {
+                            resting.add(claims.get(i).getSensor());
                         }
                     }
-                    return refusals;
+                    return new Grants(refusals, resting);
                 });
     }
 
@@ -94,60 +98,15 @@ final class ShareClaims {
                 Refusal.Code.CONFLICT,
                 PARAMETER,
                 "device %s has only %d of its 30 reads_per_hour left, since %s; a share that is given up stays held for an hour"
-                        .formatted(
-                                asked.getDevice(),
-                                Math.max(0, Sensor.MAX_READS_PER_HOUR - ShareTable.total(others)),
-                                holders));
+                        .formatted(asked.getDevice(), ShareTable.roomBeside(others), holders));
     }
 
-    /**
-     * Claims the share of every registered sensor. No partition grants another claim until that is done, so none is missed. It outlasts
-     * the write that starts it, and the next write starts it again if it fails. It waits for the recovery to end, since
-     * a partition that was lost has no rows until then.
-     */
-    private synchronized void startRecount(Topology topology) {
-        if (recounting.isDone() && !topology.isRecovering()) {
-            recounting = Futures.inTurn(topology.directoryGroups(), group -> recount(group.getDirectoryPartition(), 0))
-                    .thenCompose(_ -> directory.commitEverywhere(
-                            ShareCommand.newBuilder()
-                                    .setStep(Step.STEP_RECOUNTED)
-                                    .setEpoch(topology.epoch())
-                                    .build(),
-                            newDeadline()));
-        }
-    }
-
-    private CompletableFuture<Void> recount(int partition, int fromRow) {
-        RetryDeadline deadline = newDeadline();
-        return deadline.retry(() -> directory.page(partition, fromRow, Registry.MAX_BATCH))
-                .thenCompose(
-                        rows -> resolver.resolve(rows.stream().map(Row::getId).toList(), false, deadline))
-                .thenCompose(found -> directory
-                        .commitShares(Step.STEP_RECOUNT, sharesOf(found), deadline)
-                        .thenCompose(_ -> found.size() < Registry.MAX_BATCH
-                                ? Futures.done()
-                                : recount(partition, fromRow + found.size())));
-    }
-
-    private static List<Share> sharesOf(List<Found> found) {
-        return found.stream()
-                .flatMap(one -> Stream.ofNullable(one.sensor()))
-                .map(Registry.Registered::sensor)
-                .filter(sensor -> !sensor.device().isEmpty())
-                .map(sensor -> share(sensor.device(), sensor.id(), sensor.readsPerHour(), 0))
-                .toList();
-    }
-
-    private static Share share(String device, String sensor, int readsPerHour, long version) {
+    static Share share(String device, String sensor, int readsPerHour, long version) {
         return Share.newBuilder()
                 .setDevice(device)
                 .setSensor(sensor)
                 .setReadsPerHour(readsPerHour)
                 .setVersion(version)
                 .build();
-    }
-
-    private RetryDeadline newDeadline() {
-        return new RetryDeadline(host, Registry.TIMEOUT_NANOS);
     }
 }

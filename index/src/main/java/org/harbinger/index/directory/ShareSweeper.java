@@ -21,6 +21,7 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
@@ -49,20 +50,28 @@ final class ShareSweeper {
     private final MetadataCache metadata;
     private final DirectoryCalls directory;
     private final Resolver resolver;
+    private final ShareRecount recount;
 
     /** The last claim that was taken up from each table. A replica gets a new table with each snapshot that it is sent. */
     private final Map<ShareTable, Long> lastTaken = Collections.synchronizedMap(new WeakHashMap<>());
 
-    ShareSweeper(Host host, MetadataCache metadata, DirectoryCalls directory, Resolver resolver) {
+    ShareSweeper(Host host, MetadataCache metadata, DirectoryCalls directory, Resolver resolver, ShareRecount recount) {
         this.host = host;
         this.metadata = metadata;
         this.directory = directory;
         this.resolver = resolver;
+        this.recount = recount;
     }
 
     /** Takes up some of a partition's new claims. Call it on the group's loop. */
     void takeUp(Group partition) {
         ShareTable table = ((DirectoryMachine) partition.machine()).shares();
+        Topology topology = metadata.topology();
+        // One recount serves every partition, so only the first one's leader starts it.
+        if (!table.isCounted(topology.epoch())
+                && partition.id() == topology.directoryGroups().getFirst().getId()) {
+            recount.start();
+        }
         List<Share> claimed = table.unsettledAfter(lastTaken.getOrDefault(table, 0L), Registry.MAX_BATCH);
         if (!claimed.isEmpty()) {
             lastTaken.put(table, claimed.getLast().getClaim());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.calls.Futures;
@@ -38,6 +39,9 @@ final class ShareTable {
     /** A map's entry, and the headers of its key and value. */
     private static final int DEVICE_BYTES = 130;
 
+    /** Begins the name of a {@link #standIn}. No id holds a control character, so this sorts before every device. */
+    private static final String STAND_IN = "\tforgotten ";
+
     /** Each is a {@link DeviceShares}, which takes much less heap as bytes. */
     private final TreeMap<String, ByteString> devices = new TreeMap<>();
 
@@ -46,10 +50,24 @@ final class ShareTable {
 
     private long lastClaim;
     private long countedEpoch;
+    private long forgottenEpoch;
     private long heapBytes;
 
+    /**
+     * The share that takes the place of all that a partition forgets. No sensor has its id, so {@link ShareSweeper} frees it after
+     * an hour, as it does a removed sensor's. Like any share it is routed by its device, whose name must hash to that partition.
+     */
+    static Share standIn(int partition, int partitions) {
+        String name = IntStream.iterate(0, n -> n + 1)
+                .mapToObj(n -> STAND_IN + n)
+                .filter(device -> DirectoryCalls.partitionOf(device, partitions) == partition)
+                .findFirst()
+                .orElseThrow();
+        return ShareClaims.share(name, name, 1, 0);
+    }
+
     ShareResult apply(ShareCommand command) {
-        boolean counted = command.getEpoch() <= countedEpoch;
+        boolean counted = isCounted(command.getEpoch());
         if (command.getStep() == ShareCommand.Step.STEP_RECOUNTED && !counted) {
             countedEpoch = command.getEpoch();
             List.copyOf(devices.keySet())
@@ -70,8 +88,9 @@ final class ShareTable {
                                             checked.computeIfAbsent(asked.getDevice(), this::sharesOf),
                                             checked::put)
                                     : NEEDS_RECOUNT;
-                        case STEP_RECOUNT -> raise(asked, sharesOf(asked.getDevice()), this::store);
+                        case STEP_RECOUNT -> claim(asked, sharesOf(asked.getDevice()), this::store);
                         case STEP_SETTLE -> settle(asked);
+                        case STEP_FORGET -> forget(command.getEpoch(), asked);
                         case STEP_RECOUNTED, STEP_UNSPECIFIED, UNRECOGNIZED ->
                             throw new IllegalStateException("a command for shares from a later version of Harbinger");
                     });
@@ -90,6 +109,11 @@ final class ShareTable {
                 .toList();
     }
 
+    /** Whether every sensor's share has been counted since the forced recovery of {@code epoch}. */
+    boolean isCounted(long epoch) {
+        return epoch <= countedEpoch;
+    }
+
     long heapBytes() {
         return heapBytes;
     }
@@ -99,6 +123,7 @@ final class ShareTable {
         StoredShares counters = StoredShares.newBuilder()
                 .setLastClaim(lastClaim)
                 .setCountedEpoch(countedEpoch)
+                .setForgottenEpoch(forgottenEpoch)
                 .build();
         Map<String, ByteString> copy = new TreeMap<>(devices);
         return () -> Stream.concat(
@@ -114,6 +139,7 @@ final class ShareTable {
         if (stored.getDevice().isEmpty()) {
             lastClaim = stored.getLastClaim();
             countedEpoch = stored.getCountedEpoch();
+            forgottenEpoch = stored.getForgottenEpoch();
         } else {
             store(stored.getDevice(), parse(stored.getShares()));
         }
@@ -122,12 +148,9 @@ final class ShareTable {
     private ShareVerdict claim(Share asked, List<Share> shares, BiConsumer<String, List<Share>> save) {
         List<Share> others = othersThan(asked, shares);
         boolean rises = asked.getReadsPerHour() > total(shares) - total(others);
-        return rises && total(others) + asked.getReadsPerHour() > Sensor.MAX_READS_PER_HOUR
-                ? ShareVerdict.newBuilder().addAllInTheWay(others).build()
-                : raise(asked, shares, save);
-    }
-
-    private ShareVerdict raise(Share asked, List<Share> shares, BiConsumer<String, List<Share>> save) {
+        if (rises && total(others) + asked.getReadsPerHour() > Sensor.MAX_READS_PER_HOUR) {
+            return ShareVerdict.newBuilder().addAllInTheWay(others).build();
+        }
         Share old = ownOf(asked, shares);
         Share raised = Share.newBuilder()
                 .setSensor(asked.getSensor())
@@ -135,6 +158,26 @@ final class ShareTable {
                 .setVersion(Math.max(old.getVersion(), asked.getVersion()))
                 .build();
         save.accept(asked.getDevice(), with(claimed(raised), shares));
+        // A claim that only equals the share may be the repeat of one that raised it.
+        boolean lowers = asked.getReadsPerHour() < old.getReadsPerHour();
+        return ShareVerdict.newBuilder()
+                .setRestsAnHour(asked.getReadsPerHour() > 0
+                        && !lowers
+                        && hasStandIn())
+                .build();
+    }
+
+    private boolean hasStandIn() {
+        return !devices.isEmpty() && devices.firstKey().startsWith(STAND_IN);
+    }
+
+    private ShareVerdict forget(long epoch, Share standIn) {
+        // A late repeat must not drop what the recount has added since.
+        if (epoch > Math.max(forgottenEpoch, countedEpoch)) {
+            forgottenEpoch = epoch;
+            List.copyOf(devices.keySet()).forEach(device -> store(device, List.of()));
+            return claim(standIn, List.of(), this::store);
+        }
         return GRANTED;
     }
 
@@ -193,7 +236,11 @@ final class ShareTable {
                 .toList();
     }
 
-    static int total(List<Share> shares) {
+    static int roomBeside(List<Share> others) {
+        return Math.max(0, Sensor.MAX_READS_PER_HOUR - total(others));
+    }
+
+    private static int total(List<Share> shares) {
         return shares.stream().mapToInt(Share::getReadsPerHour).sum();
     }
 

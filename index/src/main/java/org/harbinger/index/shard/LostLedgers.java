@@ -130,6 +130,17 @@ public final class LostLedgers {
     }
 
     /**
+     * Keeps a sensor that has a device from being read for an hour, once the leader has seen {@code change}. An empty bucket is
+     * not enough where its share may have been another sensor's, since that one's contacts are in no ledger of this one.
+     */
+    static void restDevice(ShardState state, int slot, long change) {
+        Registration.Builder sensor = state.rows().registration(slot, false);
+        if (!sensor.getDevice().isEmpty()) {
+            state.owe(slot, Math.max(sensor.getCarried().getDebtMs(), Ledger.afterQuietHour(0)), change);
+        }
+    }
+
+    /**
      * A sensor that may hold an arm is read on half its budget, and pays for the arm's savings when its first read cancels
      * that. So an empty bucket of that half is enough, though a ledger owes more just after a cancel. One that is known to
      * report is given that larger debt, as slack.

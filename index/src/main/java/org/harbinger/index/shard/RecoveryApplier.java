@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.wire.Hold;
@@ -45,6 +46,7 @@ record RecoveryApplier(ShardState state, Registrar registrar, Splitting splittin
             state.table.publish(Math.max(state.table.change(), versionFloor));
             var outOfService = LostLedgers.outOfServiceBounds(state.table, hold.getRecoveredAtMs());
             LostLedgers.distrustAll(state, hold.getSeqFloor(), false, hold.getKeepsMoveDates());
+            IntStream.range(0, state.table.slots()).filter(state.table::isLive).forEach(this::restDevice);
             outOfService.forEach(state.table::setOutOfServiceTime);
             rebuild.accept(ShardImage.capture(state, state.info(), state.table.change())
                     .get());
@@ -69,10 +71,16 @@ record RecoveryApplier(ShardState state, Registrar registrar, Splitting splittin
             if (holds(row)) {
                 int slot = state.table.slotOf(row.getId());
                 LostLedgers.distrust(state, slot, row.getCarried().getLastSeq(), false);
+                restDevice(slot);
                 state.table.setOutOfServiceTime(slot, outOfService.getOrDefault(slot, TimeInterval.UNKNOWN));
             }
         }
         return results;
+    }
+
+    /** Its registration may be out of date, and its share of a device may have passed to another sensor since. */
+    private void restDevice(int slot) {
+        LostLedgers.restDevice(state, slot, state.table.change());
     }
 
     private List<RowResult> dropStrays(List<Leaver> strays) {

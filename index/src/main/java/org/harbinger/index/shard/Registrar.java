@@ -201,6 +201,9 @@ final class Registrar {
     }
 
     private void spendIfShared(Registration row) {
+        if (row.getRestsAnHour()) {
+            LostLedgers.restDevice(state, table.slotOf(row.getId()), change);
+        }
         if (row.getWasShared() || (row.getHeedsFloor() && row.getCarried().getLastSeq() < state.time.getSeqFloor())) {
             LostLedgers.spend(state, table.slotOf(row.getId()), change);
         }
