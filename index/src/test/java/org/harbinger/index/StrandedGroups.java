@@ -20,6 +20,11 @@ public record StrandedGroups(Topology metadata, List<String> holders, int surviv
     /** Picks such a loss at random, among those that pass {@code test}. */
     public static StrandedGroups any(
             TestCluster cluster, int survivors, Random random, Predicate<StrandedGroups> test) {
+        List<StrandedGroups> losses = all(cluster, survivors, test);
+        return losses.get(random.nextInt(losses.size()));
+    }
+
+    public static List<StrandedGroups> all(TestCluster cluster, int survivors, Predicate<StrandedGroups> test) {
         Topology metadata = cluster.node().topology();
         List<StrandedGroups> losses = new ArrayList<>();
         for (GroupEntry group : metadata.groups()) {
@@ -30,7 +35,7 @@ public record StrandedGroups(Topology metadata, List<String> holders, int surviv
             }
         }
         losses.removeIf(loss -> loss.includesTheMetadata() || !test.test(loss));
-        return losses.get(random.nextInt(losses.size()));
+        return losses;
     }
 
     public List<String> lost() {

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
@@ -124,7 +126,7 @@ record RecoveryFinalizer(
 
     private CompletableFuture<Reconciliation> refit(Topology held, List<Seen> all) {
         long sensors = all.stream().mapToLong(one -> one.info.getSensors()).sum();
-        boolean shardsLost = ofClosedKinds(held, all).anyMatch(one -> isForced(held, one.group));
+        boolean shardsLost = ofKindsAtRisk(held, all).anyMatch(one -> isForced(held, one.group));
         return directory
                 .fenceForRecovery(held, deadline())
                 .thenCompose(_ -> forEach(all, one -> fit(held, one, all)))
@@ -184,7 +186,7 @@ record RecoveryFinalizer(
     private static List<Entry> withEmptied(long epoch, Topology seen, List<Seen> all) {
         ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
         Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
-        ofClosedKinds(seen, all)
+        ofKindsAtRisk(seen, all)
                 .filter(one -> wasEmptied(seen, one) && all.stream().noneMatch(other -> other.covers(one)))
                 .map(one -> one.group.getId())
                 .filter(id -> !recovery.getEmptiedList().contains(id))
@@ -192,10 +194,22 @@ record RecoveryFinalizer(
         return List.of(Entries.of(cluster));
     }
 
-    /** The shard of a kind that was added during a local recovery looks like a replacement, but has lost nothing. */
-    private static Stream<Seen> ofClosedKinds(Topology seen, List<Seen> all) {
+    /**
+     * The shards of the kinds that can have lost sensors. The first shard of a new kind looks like a replacement, but has lost
+     * nothing. Such a kind is outside a local recovery's scope. In any recovery, it has no shard from before, and none that was forced.
+     */
+    private static Stream<Seen> ofKindsAtRisk(Topology seen, List<Seen> all) {
         ClosedParts closed = new ClosedParts(seen);
-        return all.stream().filter(one -> closed.includesSomeOf(one.range().getKind()));
+        long firstNewGroup = Recoveries.groupFloor(recoveryIn(seen).getEpoch());
+        Set<String> established = Stream.concat(
+                        recoveryIn(seen).getGroupsList().stream().map(Forced::getHolds),
+                        all.stream()
+                                .filter(one -> one.group.getId() < firstNewGroup)
+                                .map(one -> one.range().getKind()))
+                .collect(Collectors.toSet());
+        return all.stream()
+                .filter(one -> established.contains(one.range().getKind())
+                        && closed.includesSomeOf(one.range().getKind()));
     }
 
     /**

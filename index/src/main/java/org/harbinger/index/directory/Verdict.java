@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Trace;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ record Verdict(
         @Nullable Sighting best) {
     enum Fate {
         AGREED,
-        /** The id is not closed, so its row is right. Only forced shards have copies that they should not. */
+        /** Forced shards have copies that are out of date. Those are dropped, and nothing else is touched before the next look. */
         STRAYED,
         /** The shards are right, and only the row is behind. */
         RELEARNT,
@@ -71,6 +72,10 @@ record Verdict(
      *     whose fence has lapsed.
      */
     record Damage(Topology metadata, boolean shardsLost) {
+        boolean isForced(long group) {
+            return Recoveries.isForced(group, metadata);
+        }
+
         boolean isKind(String name) {
             return metadata.kind(name) != null;
         }
@@ -100,6 +105,10 @@ record Verdict(
                     .filter(one -> one.isListed() && closed.includes(one.home()))
                     .toList();
             return new Verdict(row, strays, strays.isEmpty() ? Fate.AGREED : Fate.STRAYED, null);
+        }
+        List<Sighting> overtaken = overtakenCopies(sightings, damage);
+        if (!overtaken.isEmpty()) {
+            return new Verdict(row, overtaken, Fate.STRAYED, null);
         }
         long traced = sightings.stream().mapToLong(Sighting::version).max().orElse(0);
         long removed = lastRemoval(row, sightings);
@@ -138,6 +147,21 @@ record Verdict(
             fate = best.home().equals(row.getHome()) && !row.hasIntent() ? Fate.AGREED : Fate.MENDED;
         }
         return new Verdict(row, sightings, fate, fate == Fate.REMOVED ? null : best);
+    }
+
+    /**
+     * The copies in forced shards of a sensor that has since moved to an intact shard. Placing that sensor anew would cost the
+     * reading and the ledger that it has there.
+     */
+    private static List<Sighting> overtakenCopies(List<Sighting> sightings, Damage damage) {
+        long intactVersion = sightings.stream()
+                .filter(one -> one.trace.getType() == Trace.Type.TYPE_HELD && !damage.isForced(one.group))
+                .mapToLong(Sighting::version)
+                .max()
+                .orElse(0);
+        return sightings.stream()
+                .filter(one -> one.isListed() && one.version() < intactVersion && damage.isForced(one.group))
+                .toList();
     }
 
     /** Whether the sensor is to be placed anew. */

@@ -1,0 +1,126 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.StrandedGroups;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
+
+/** The shard of one kind goes on from a replica that has missed some writes. That of another kind is intact. */
+class StaleShardTest {
+    private TestCluster cluster;
+    private StrandedGroups stranded;
+    private String survivor;
+    private String forcedKind;
+    private String intactKind;
+
+    @Test
+    void shouldKeepTheReadingsOfSensorsThatHadLeftItThoughTheirPartitionIsForcedToo() {
+        setUp(true);
+        cluster.await(cluster.registry().putAll(sensors(forcedKind)));
+        cluster.runSeconds(1);
+        cluster.machine(survivor).crash();
+        cluster.await(cluster.registry().putAll(sensors(intactKind)));
+        cluster.runSeconds(1);
+        long takenMillis = cluster.sim.nowMillis();
+        List<PushedReading> readings = sensors(intactKind).stream()
+                .map(one -> PushedReading.of(one.id(), 1, takenMillis))
+                .toList();
+        cluster.await(cluster.registry().push(readings, ""));
+        assertThat(cluster.listAll()).allMatch(one -> one.reading() != null);
+        stranded.lost().forEach(server -> cluster.machine(server).crash());
+
+        recover();
+
+        assertThat(cluster.listAll())
+                .allMatch(one -> one.reading() != null)
+                .map(Registered::sensor)
+                .containsExactlyInAnyOrderElementsOf(sensors(intactKind));
+    }
+
+    @Test
+    void shouldCutABudgetThatIsTurnedBackToWhatItsDeviceHasLeft() {
+        setUp(false);
+        Sensor giver = sensors(forcedKind).get(0);
+        Sensor taker = sensors(intactKind).get(1);
+        cluster.await(cluster.registry().put(giver.withDevice("post", 20)));
+        cluster.runSeconds(1);
+        SimDisk.Image oldDisk = cluster.machine(survivor).disk().copy();
+        cluster.await(cluster.registry().put(giver.withDevice("post", 5)));
+        cluster.runSeconds(3_700);
+        cluster.await(cluster.registry().put(taker.withDevice("post", 25)));
+        stranded.holders().forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(survivor).disk().restore(oldDisk);
+
+        assertThat(recover()).anyMatch(line -> line.endsWith("as they were before it: d0"));
+        cluster.runSeconds(10);
+
+        assertThat(cluster.listAll())
+                .map(Registered::sensor)
+                .containsExactlyInAnyOrder(giver.withDevice("post", 5), taker.withDevice("post", 25));
+    }
+
+    @Test
+    void shouldReportALossInItAsLocal() {
+        setUp(false);
+        cluster.machine(survivor).crash();
+        cluster.await(cluster.registry().putAll(sensors(forcedKind)));
+        stranded.lost().forEach(server -> cluster.machine(server).crash());
+
+        assertThat(recover().getLast()).contains("lost 10 sensors", "no answer that touches the recovered shards");
+    }
+
+    /** Takes the first cluster whose placement allows such a loss. */
+    private void setUp(boolean losesAPartition) {
+        List<StrandedGroups> losses = List.of();
+        for (int servers = 6; losses.isEmpty(); servers++) {
+            assertThat(servers).isLessThan(12);
+            cluster = TestCluster.withThreeCopies(1, servers);
+            cluster.runSeconds(60);
+            cluster.settle();
+            losses = StrandedGroups.all(
+                    cluster,
+                    1,
+                    loss -> loss.includesAPartition() == losesAPartition
+                            && kindWith(3, 3, loss).isPresent()
+                            && kindWith(0, 1, loss).isPresent());
+        }
+        stranded = losses.getFirst();
+        survivor = stranded.holders().getFirst();
+        forcedKind = kindWith(3, 3, stranded).orElseThrow();
+        intactKind = kindWith(0, 1, stranded).orElseThrow();
+    }
+
+    /** A kind whose shard has so many replicas on the loss's holders. */
+    private static Optional<String> kindWith(int least, int most, StrandedGroups loss) {
+        return Kind.BUILT_IN.stream()
+                .map(Kind::name)
+                .filter(kind -> {
+                    long replicas = loss.metadata().shardAt(kind, 0).members().stream()
+                            .filter(loss.holders()::contains)
+                            .count();
+                    return least <= replicas && replicas <= most;
+                })
+                .findFirst();
+    }
+
+    private List<String> recover() {
+        cluster.start(survivor);
+        cluster.runSeconds(10);
+        return cluster.await(cluster.admin().forceRecovery(stranded.lost()));
+    }
+
+    private static List<Sensor> sensors(String kind) {
+        return IntStream.range(0, 10)
+                .mapToObj(n -> Sensor.of("d" + n, kind, "north", 51.5, -0.12))
+                .toList();
+    }
+}
