@@ -13,6 +13,7 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 /** Plans the changes that cannot wait: it replaces the servers of a group that are down, draining or unable to store. */
 final class CopyRepairs {
     private final PlacementDraft layout;
+    private boolean urgentCopyWaits;
 
     CopyRepairs(PlacementDraft layout) {
         this.layout = layout;
@@ -21,6 +22,11 @@ final class CopyRepairs {
     void repairAll() {
         layout.groups().forEach(this::startAgainIfStuck);
         layout.groups().forEach(this::restoreCopies);
+    }
+
+    /** Whether {@link #repairAll} had to put off a group's second or third copy, because of the limit on transfers. */
+    boolean urgentCopyWaits() {
+        return urgentCopyWaits;
     }
 
     /** Creating a group needs every one of its servers. */
@@ -114,9 +120,10 @@ final class CopyRepairs {
 
     /** Has {@code group} on {@code servers} and one more, unless that would pass the limit on transfers. */
     private boolean addBest(GroupEntry group, List<String> servers) {
-        Optional<String> best = layout.canCopy(group, List.of())
-                ? new ServerChoice(layout).bestAddition(group, servers).filter(layout::hasRoom)
-                : Optional.empty();
+        boolean canSend = layout.canCopy(group, List.of());
+        Optional<String> chosen = canSend ? new ServerChoice(layout).bestAddition(group, servers) : Optional.empty();
+        Optional<String> best = chosen.filter(layout::hasRoom);
+        urgentCopyWaits |= servers.size() < Replicas.SMALLEST_SIZE && (!canSend || !best.equals(chosen));
         best.ifPresent(server -> {
             servers.add(server);
             layout.want(group, servers);

@@ -161,6 +161,12 @@ class PlacementTest {
             Answer answer = cluster.search("s" + query % 3, TestCluster.nearby());
             assertThat(answer.complete()).as("query %d", query).isTrue();
             cluster.sim.runFor(Duration.ofMillis(17));
+            if (query == 600) {
+                assertThat(cluster.node().topology().groups())
+                        .as("a first replica on each new server")
+                        .flatMap(group -> group.getMembersList())
+                        .contains("s3", "s4", "s5", "s6", "s7", "s8");
+            }
         }
 
         assertThat(cluster.status().servers()).hasSize(9).allMatch(server -> server.replicas() >= 3);
