@@ -164,3 +164,14 @@ An independent reading found the first two as strict as before, and the third st
 The same reading found that it no longer calls `servers recover`, and may never see the map leaderless while the replica is blank. The mend is to test `Diagnosis` with fixed reports, and to see that test fail without the fix.
 
 `OperatorCommandsTest` starts some forty processes, and ran into its guard of 180 s on a crowded machine. It passed in 224 s, and the guard is now 600 s.
+
+## The mends of the weaker tests
+
+Their author wrote this table, and nobody else has checked it yet.
+
+| Test | Mend |
+|---|---|
+| `RandomDisastersTest` | Its operator, writers and judge are those of 0.2.0 again, behind the [fence](generations.md) that our clients have. It also spares one holder of the metadata where it would have destroyed them all, as in seed 10. |
+| `ReturningLostServerTest`, `WipedSurvivorTest` | The three cases with the old token are back, as expected failures. Those with the new token also check that a client refuses the old generation. |
+| `BlankLearnerTest` | `DiagnosisTest` has the fixed reports that were asked for. |
+| `PlacementTest` | Each new server must have a replica after the first 600 queries. |

@@ -92,3 +92,7 @@ Answers never stopped being whole, because a read no longer needs a leader. Writ
 - All five were killed and four started, with `map.held` deleted to stand for a reboot. A whole answer and a write came 2.4 s after the last one listened.
 - The same with all five, one of them wiped, took 2.0 s.
 - Three were killed, and `servers recover --lost` left the gateway paused. `--old-cluster-stopped` resumed it.
+
+## Since then
+
+[Generations](generations.md) fence the old cluster off from the clients and gateways that have seen the new one. A wiped server [no longer waits](bugs/wiped-pair-of-seeds.md) for seeds that were removed.

@@ -70,5 +70,12 @@ The first form of the first fix removed that only copy by mistake. `IntactShards
 - The loss keeps the areas of all the shards that were forced, and not only of those that lack sensors.
 - A write that changes a sensor's share of a device waits for the whole recovery, since the shares are counted again after it.
 - A bulk write waits as a whole if one of its rows is closed.
-- If a partition and a shard are both forced, a sensor that had just left that shard is placed again, and so loses the reading that its intact shard had. This is from reading the code.
-- A kind that is added during a recovery of the map still counts as a lost shard if a partition was forced too.
+
+## Two later fixes
+
+| Bug | Fix | Test |
+|---|---|---|
+| If a partition and a shard were both forced, a sensor that had left that shard had two copies. It was placed again, and so lost the reading and the ledger that its intact shard had. | An older copy in a forced shard is dropped first, as for an open id. The next look then finds one copy, and only mends the row. | `StaleShardTest` |
+| A kind that was added just before or during a recovery of the metadata counted as a lost shard, so no answer was complete until `restore --abandon`. | A kind can have lost sensors only if it has a shard from before the recovery, or one was forced. | `KindBeforeRecoveryTest` |
+
+The report of a local loss was said to claim that no answer is complete. It does not, and `StaleShardTest` now holds it to that.

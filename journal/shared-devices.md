@@ -29,9 +29,26 @@ We also considered granting a freed share at once, and starting the taker's ledg
 ## Forced recoveries
 
 A partition that is rebuilt from a lagging replica, or from nothing, lacks claims for sensors that the shards still have. Each table stores the recovery epoch in which it was last counted, and grants nothing in a later one.
-The first write that meets that starts a recount of all sensors. Counting inside every recovery would make clusters that use no devices pay for it.
+At first, only the next write that named a device started a recount. That left two ways over 30, and `RecoveredSharesTest` and `StaleShardTest` show both:
 
-Left open: a recovery can forget a share that was freed in its last hour, and can turn a sensor back to a higher budget after another has taken the difference.
+1. A recovery forgot thirty sensors that had just been read, and their shares were granted again.
+2. A shard went back to a sensor's older budget, after another had taken the difference. The sum stayed at 45 for good.
+
+| Option | Verdict |
+|---|---|
+| Rely on lost ledgers counting as spent | That empties one bucket. Thirty forgotten shares of 1 can spend the whole hour in a second, so only a whole hour of rest is safe. |
+| Refuse new shares for an hour | A restore follows most recoveries, and would bring every such sensor back with no budget. |
+| Rest every sensor with a device whose ledger is lost | All that are registered after any recovery or restore count as lost, for ever. |
+| Cut budgets inside the recovery | Closed rows cannot be resolved then, and a mended sensor has already taken the recovery's one version. |
+| **Rest those in doubt, and recount at once afterwards** | Built |
+
+A forced shard rests its sensors that have a device. A forced partition drops its table, since an entry that is too high would crowd out a true one, and keeps one stand-in share that no sensor has.
+The sweeper frees that after an hour like any other, so there is no second timer. Until then a share that is granted there rests too. The recount claims like any writer, and cuts a budget that finds no room.
+Where the partition is intact, that gives exactly the budget that was lost.
+
+Our first stand-in had one name in every partition. Its release was routed by that name's hash, so all partitions but one kept it for ever. The test of the hour's end caught that.
+
+The recount now also runs in clusters with no devices, and costs one listing of the registry for each recovery. The second case is covered only if it ends within the hour.
 
 ## Arms
 

@@ -27,3 +27,15 @@ It stops as soon as it hears from a server that holds the map and that its own m
 Halting would not do, since a restart would bring its diverged logs into the real groups.
 Waiting for silent seeds would help a founder that has some, but would bring back [the lone server that waits for an unused seed](unused-seeds-strand-the-map.md). The second case of `FoundersOldDiskTest` is expected to fail.
 To avoid it, delete copies of the folder from before the cluster grew.
+
+**Narrowed again.** Only something outside the folder can know that the cluster grew. Two such things are now used.
+
+| Outside the folder | Rule |
+|---|---|
+| The command line | After a reboot or a long stop, a lone server waits for any seed that its folder does not know. The manual already asks for seeds on every server of a grown cluster. The fear of the unused seed is smaller than it was: `create` refuses a silent seed, and `status` now names the seed and the way on. |
+| Clients and gateways | The cluster's [generation](../generations.md) rises when its second server joins, so those who knew the grown cluster refuse the lone founder's answers, acknowledgements and reads. |
+
+We rejected three more. Making every lone server wait after a reboot would cost each small site an operator's step. Refusing a second server until the founder has seeds would break the documented way to grow.
+Noticing a copy by its inode misses snapshots, and stops a folder that was only moved. None of them helps if the whole machine is put back, with its command line.
+
+What remains is a founder with no seeds, no other server within reach, and a caller who never saw the others. That is the same in every respect as a real cluster of one, so it is a limit. Its expected failure stays.

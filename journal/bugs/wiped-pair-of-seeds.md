@@ -25,6 +25,11 @@ The operator restarts index-0 once, index-1 joins through it, and the cluster is
 
 **Left.** The other servers' `status` says that such a server "does not answer", though it runs. It advises starting it, and failing that a forced recovery, which is not needed. Only the empty server's own log and `status` point to its seeds.
 
+**Since then.** Both leftovers are mended, with `OutdatedSeedsTest`. Every frame says whether its sender has a cluster, so `status` now says that such a server runs on an empty folder, and asks for seeds and not for a recovery.
+
+Burn seed 20000037 still needed the operator: a wiped server's other seeds had been lost and removed ten minutes before. An empty server now asks a caller about its silent seeds, and joins if that cluster has *removed* them all.
+A cluster that merely cannot reach them, or never knew them, is refused as before. To be joined wrongly, an earlier cluster with the same credentials must have had exactly those seeds removed by its operator, and still list this server.
+
 ## Seed 10 of `RandomDisastersTest`
 
 This seed is outside the suite, and fails with "no replica of the map is left". It is unrelated, and the refusal is right. We printed every server's replica of the map at each step of its second disaster:
@@ -38,4 +43,4 @@ This seed is outside the suite, and fails with "no replica of the map is left". 
 The test picks its victims before the drain. It checks that a copy of the map is left only before it loses the survivor too, and not before it loses the others. It then demands a recovery where the manual offers only a new cluster and a restore.
 The failure's `status` misleads by still listing s0 among the map's members: after its restart, s0 had an older cached map.
 
-The test is unchanged. To mend it, spare one holder of the map whenever the victims would include them all.
+The test now spares one holder whenever the survivor has no copy and the victims would include them all.
