@@ -96,3 +96,19 @@ Answers never stopped being whole, because a read no longer needs a leader. Writ
 ## Since then
 
 [Generations](generations.md) fence the old cluster off from the clients and gateways that have seen the new one. A wiped server [no longer waits](bugs/wiped-pair-of-seeds.md) for seeds that were removed.
+
+We traced the four seeds again on b4e76da3. Seed 20000019 needed no step there, and 20000037 needed only those new seeds. In the other two, every stuck group had both destroyed servers as members, and at least one more that had lost power.
+
+| Seed | The third loss of power came after |
+|---|---|
+| 20000029 | 0.85 s |
+| 20000041 | 0.15 s, and in a later episode 1.5 s |
+
+The burn aims faults at one another's edges, so it finds this window of about 5 s, in which the dead are still voters. These are beyond "two die at once", and we found no safe rule for them.
+
+| Option, reasoned only | Why not |
+|---|---|
+| Drop silent voters sooner | No timeout is under 0.15 s. A short one would also shrink groups at every pause of the collector. |
+| Let the two running voters vouch for the restarted one | They know what it held when they last heard it. The silent two may be alive, and may have committed with it since. |
+| Trust a restarted disk | That gives up the promise about old copies. |
+| Seven voters | It needs seven servers, and 40% more heap. |

@@ -156,7 +156,7 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bugs/half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
 | 25 | None | A deleted kind's empty shard was deleted on each server every 10 s, and came back each time: for the last two minutes, and after a restart. Another did so for 30 s. | **Open, with no test.** Only lines in the log were seen to come of it. By reading, each server deletes at its own moment, and the other two then install the replica again. |
 | 25 | P27 | One count of 27,083 took 1.13 s with no wait, which is within the 0.1%. | A lack of CPU: no core was idle. |
-| 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Open, not traced, and with no test.** |
+| 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Not traced.** `status` asks every server anew, so a cut that is in force cannot be missed. The driver dates a fault before it runs `nft`, and allows that 2 s, so a slow `nft` is the likely cause. |
 | 26 | P77 | Nine sensors were read again after 4.9 s, just after the start, with no core idle. | Probably as in run 14. The author of some fixes judged this row and its neighbours. |
 | 27 | P52 | After a kill of all, 146 pages within 1.5 s were not whole, over 10 s after every server listened. | Probably a lack of CPU, as in runs 14 and 15: no core was idle. |
 
@@ -173,7 +173,7 @@ The three sensors that stayed missing were not in the backup.
 | Promise | What was seen | Cause |
 |---|---|---|
 | P50 | With no fault yet, groups lost their leaders, and the cluster took 94 s to become healthy. After one kill it took 83 s. | Probably a lack of CPU: six cold JVMs had no idle core. That was not shown. |
-| P61 | After five of six servers were lost and replaced, nine of 29 groups still had one copy when the driver's 120 s ended. The last got its third after 139 s. | Copying went on steadily from the one survivor, with no idle core. But some groups got their fourth and fifth copies, and were moved for balance, while others had only one. **Open, with no test.** |
+| P61 | After five of six servers were lost and replaced, nine of 29 groups still had one copy when the driver's 120 s ended. The last got its third after 139 s. | Copying went on steadily from the one survivor, with no idle core. But some groups got their fourth and fifth copies, and were moved for balance, while others had only one. **Fixed since:** no growth or move begins while a second or third copy waits its turn (`BalancerTest`). |
 | None | One server deleted its replicas of three abandoned groups six to eight times each, at gaps of about 10 s. | It looks like the repeated deletion in run 25. Not traced. |
 
 The recovery succeeded at its first try, and named 1,340 missing sensors. The lost shards had held 1,397, and the report said that there might be more than it could name. The restore left three of the named ones missing.
