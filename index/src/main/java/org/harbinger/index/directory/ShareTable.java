@@ -161,9 +161,7 @@ final class ShareTable {
         // A claim that only equals the share may be the repeat of one that raised it.
         boolean lowers = asked.getReadsPerHour() < old.getReadsPerHour();
         return ShareVerdict.newBuilder()
-                .setRestsAnHour(asked.getReadsPerHour() > 0
-                        && !lowers
-                        && hasStandIn())
+                .setRestsAnHour(asked.getReadsPerHour() > 0 && !lowers && hasStandIn())
                 .build();
     }
 
