@@ -57,6 +57,9 @@ final class TrialCommand implements Callable<Integer> {
             description = "Afterwards, time each of these spells. FORM is json, gzip, packed or binary.")
     List<String> spells = List.of();
 
+    @Option(names = "--watches", paramLabel = "N", description = "Afterwards, time this many watches beside the traffic, and then asking their queries every 5 s.")
+    int watches;
+
     @Option(
             names = "--pin",
             split = ",",
@@ -89,7 +92,7 @@ final class TrialCommand implements Callable<Integer> {
         try (var _ = Folders.lock(folder)) {
             Trial.prepare(folder);
             ClusterFolder.create(layout.credentials());
-            Report report = new Trial(world, layout, options, later, System.out::println)
+            Report report = new Trial(world, layout, options, later, watches, System.out::println)
                     .run(ClusterFolder.token(layout.credentials()));
             return report.failures().isEmpty() ? 0 : 1;
         }

@@ -31,7 +31,14 @@ final class Workload {
     /** Apps also ask about later times in the seeds of these millions. */
     private static final List<Long> LATER_MILLIONS = List.of(16L, 26L);
 
+    /** Apps also keep watches open in the seeds of these millions. */
+    private static final List<Long> WATCH_MILLIONS = List.of(19L, 29L);
+
     private Workload() {}
+
+    static boolean hasWatches(long seed) {
+        return WATCH_MILLIONS.contains(seed / 1_000_000);
+    }
 
     static Scenario of(long seed, Plan plan, RandomGenerator random) {
         Scenario town = BurnTown.scenario(seed, DURATION_MILLIS);

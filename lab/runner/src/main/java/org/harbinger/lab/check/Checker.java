@@ -1,5 +1,6 @@
 package org.harbinger.lab.check;
 
+import org.harbinger.lab.evidence.WatchRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Kind;
@@ -28,6 +29,7 @@ public final class Checker {
     private final Monotonic monotonic;
     private final Labels labels;
     private final SavedPushes pushes;
+private final WatchCheck watches;
 
     /**
      * Makes a checker for one run.
@@ -51,6 +53,7 @@ public final class Checker {
         monotonic = new Monotonic(roster.sensors(), readings, historyEndMillis);
         labels = new Labels(roster, readings, faults, kinds, historyEndMillis);
         pushes = new SavedPushes(roster, labels);
+watches = new WatchCheck(roster, faults, labels, monotonic);
     }
 
     public void contact(LoggedContact contact) {
@@ -87,11 +90,16 @@ public final class Checker {
             sensors.add(roster.resolve(page.answer().rows()));
             labels.checkClaims(exchange.request().query(), page, sensors.getLast());
             pushes.check(page, sensors.getLast());
+watches.noteShown(page, sensors.getLast());
             if (exchange.request().sampled()) {
                 monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());
             }
         }
         completeness.check(exchange, sensors);
+    }
+
+    public void watched(WatchRecord event) {
+        watches.check(event);
     }
 
     /** From now on, answers may show earlier readings under new numbers, and sensors that were removed. */
@@ -118,11 +126,11 @@ public final class Checker {
 
     public Promises promises() {
         return new Promises(
-                freshness.verdict(),
-                completeness.verdict(),
+                freshness.verdict().plus(watches.freshness()),
+                completeness.verdict().plus(watches.completeness()),
                 budget.verdict(),
                 durability.verdict().plus(pushes.verdict()),
-                monotonic.verdict(),
+                monotonic.verdict().plus(watches.monotonic()),
                 labels.verdict(),
                 freshness.lateArrivals(),
                 budget.mostInAnyHour(),

@@ -1,5 +1,8 @@
 package org.harbinger.lab.replay;
 
+import java.util.function.Consumer;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.client.Watch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -30,18 +33,26 @@ final class SimApps {
 
     /** Gives the answer as its server sent it. The run breaks off if the client delivers an expired verification. */
     CompletableFuture<Answer> search(PlannedQuery request, Query page) {
-        if (!servers.equals(rig.servers())) {
-            servers = List.copyOf(rig.servers());
-            clients.clear();
-        }
-        Session session = clients.computeIfAbsent(new App(request.app(), request.isJudged()), this::newClient)
-                .newSession();
+Session session = newSession(new App(request.app(), request.isJudged()));
         CompletableFuture<Answer> asSent = new CompletableFuture<>();
         return session.search(page, arrival -> asSent.complete(AsSent.copy(arrival.answer())))
                 .thenCompose(delivered -> {
                     requireFresh(delivered.rows());
                     return asSent;
                 });
+    }
+
+    /** It goes on with the servers that there are now. */
+    Watch watch(Query query, Consumer<WatchEvent> listener) {
+        return newSession(new App(null, true)).watch(query, listener);
+    }
+
+    private Session newSession(App app) {
+        if (!servers.equals(rig.servers())) {
+            servers = List.copyOf(rig.servers());
+            clients.clear();
+        }
+        return clients.computeIfAbsent(app, this::newClient).newSession();
     }
 
     private HarbingerClient newClient(App app) {

@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import org.harbinger.api.WatchEvent;
+import org.harbinger.client.Watch;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -100,6 +102,11 @@ public final class SimClient implements ClusterUnderTest {
                         "a query of " + page.kind() + (failure == null ? " is incomplete" : " failed: " + failure));
             }
         });
+    }
+
+    /** Watches through the Java client, which is told only of the servers that there are now. */
+    public Watch watch(Query query, Consumer<WatchEvent> listener) {
+        return apps.watch(query, listener);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package org.harbinger.lab.replay;
 
+import java.util.List;
+import org.harbinger.wire.Parameters;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -44,7 +46,10 @@ final class SimTransport implements Transport {
     private static final Line.Response ALIVE = new Line.Response(200, Line.Headers.NONE, new byte[0], 0, 0);
 
     private final Rig rig;
-    private final Host host;
+    /** Those that its client was told of. */
+private final List<SimServer> servers;
+
+private final Host host;
     private final Loop loop;
     private final RandomGenerator random;
     private final boolean withRows;
@@ -53,6 +58,7 @@ final class SimTransport implements Transport {
     /** Answers that nobody judges travel without their rows, which would cost a replay much of its time. */
     SimTransport(Rig rig, boolean withRows) {
         this.rig = rig;
+this.servers = List.copyOf(rig.servers());
         this.host = rig.simulation().observer();
         this.loop = host.loops().getFirst();
         this.random = rig.simulation().newRandom();
@@ -86,12 +92,14 @@ final class SimTransport implements Transport {
 
     @Override
     public Line lineTo(URI address, Runnable onHeard) {
-        SimServer server = rig.servers().stream()
+        SimServer server = servers.stream()
                 .filter(named -> named.name().equals(address.getHost()))
                 .findFirst()
                 .orElseThrow();
         return (message, listener) -> {
-            CompletableFuture<Line.Response> reply = server.call(TIMEOUT, (life, on) -> serve(message, life, on));
+            CompletableFuture<Line.Response> reply = listener instanceof Line.StreamListener stream
+ ? new SimWatchStream(loop, stream).open(server, queryOf(message), appOf(message))
+ : server.call(TIMEOUT, (life, on) -> serve(message, life, on));
             reply.whenComplete((response, failure) -> {
                 if (failure == null) {
                     onHeard.run();
@@ -114,18 +122,23 @@ final class SimTransport implements Transport {
         }
         ServerClock clock = life.node().clock();
         long arrivedNanos = clock.monotonicNanos();
-        Query query = message.body().length == 0
-                ? SearchUrl.parse(url.parameters())
-                : SearchUrl.parse(url.parameters(), SearchBody.parse(message.body()));
-        String app = message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
-        ClusterGeneration generation = life.node().topology().generation();
-        return Futures.attempt(() -> life.node().search(query, app, on))
+        Query query = queryOf(message);
+ClusterGeneration generation = life.node().topology().generation();
+        return Futures.attempt(() -> life.node().search(query, appOf(message), on))
                 .handle((answer, failure) ->
                         failure == null ? encode(query, answer, arrivedNanos, clock, generation) : refuse(failure));
     }
 
-    private Line.Response encode(
-            Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
+    private static Query queryOf(Line.Message message) {
+        Parameters parameters = Url.parse(message.target()).parameters();
+        return message.body().length == 0 ? SearchUrl.parse(parameters) : SearchUrl.parse(parameters, SearchBody.parse(message.body()));
+    }
+
+    private static String appOf(Line.Message message) {
+        return message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
+    }
+
+    private Line.Response encode(Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
         Answer answer = withRows ? found : AsSent.emptied(found);
         AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
         encoder.nextPiece(scratch, Integer.MAX_VALUE);

@@ -8,7 +8,7 @@ public record Latency(long count, double p50, double p99, double p999, double ma
         return new Histogram(3);
     }
 
-    static Latency ofMicros(Histogram micros) {
+    public static Latency ofMicros(Histogram micros) {
         return new Latency(
                 micros.getTotalCount(),
                 micros.getValueAtPercentile(50) / 1e3,

@@ -30,6 +30,11 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWithWatchesPasses() {
+        assertThat(Burn.run(19_000_000, _ -> {}).failures()).isEmpty();
+    }
+
+    @Test
     void aSeedWithArmedSensorsPasses() {
         Burn.Result result = Burn.run(4, _ -> {});
 

@@ -1,5 +1,6 @@
 package org.harbinger.lab.burn;
 
+import org.harbinger.lab.evidence.FaultLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,19 @@ public enum Drill implements Supplier<Map<String, Long>> {
             rig.simulation().network().isolate(rig.servers().getFirst().machine());
             letPass(rig, 270);
             rig.simulation().network().heal();
+        }
+    },
+
+    /** Apps watch while sensors move, and while each server in turn is cut off from the others. */
+    WATCHES(Duration.ofMinutes(2), new Event.Surge(0, 4, 120_000), new Event.Move(5_000, 60, 100_000)) {
+        @Override
+        void perform(Rig rig) {
+            for (SimServer server : rig.servers()) {
+                letPass(rig, 15);
+                rig.simulation().network().isolate(server.machine());
+                letPass(rig, 20);
+                rig.simulation().network().heal();
+            }
         }
     },
 
@@ -187,6 +201,10 @@ public enum Drill implements Supplier<Map<String, Long>> {
                 dress(BurnTown.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
         try (Oracles oracles = new Oracles(replay, new SplittableRandom(1), () -> false, false)) {
             replay.setUp();
+if (this == WATCHES) {
+Watchers.start(replay, new SplittableRandom(1));
+replay.judge().fault(new FaultLog.Entry("cut-off", "each server", replay.timeline().unixMillis(15_000), Long.MAX_VALUE / 2));
+}
             CompletableFuture<List<Write>> writes = replay.play(null);
             perform(replay.rig(), oracles.editor());
             Map<String, Long> violations = new TreeMap<>(Map.of("replicas", 0L, "log", 0L));

@@ -1,0 +1,183 @@
+package org.harbinger.lab.check;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Label;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.Members;
+import org.harbinger.lab.evidence.ReceivedPage;
+import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.evidence.WatchRecord;
+import org.jspecify.annotations.Nullable;
+/**
+ * Holds watches to the promises. The rows of each event are checked like a search's. Whenever a watch says that it is complete,
+ * all that it has sent so far must add up to an answer that a recent search could have given.
+ */
+final class WatchCheck {
+    /** A watch that says that it is complete has all that was saved this long before. */
+    private static final long LAG_MILLIS = 2_000;
+
+    /** The client notices this much silence. So a fault may hold an event up for as long. */
+    private static final long SILENCE_MILLIS = 6_100;
+
+    /** A label may outlast its evidence by 10 s, and servers' clocks may differ by 5 s. */
+    private static final long AGEING_MILLIS = 15_000;
+
+    /** What a watch last said of a sensor. */
+    private record Said(Label label, boolean hasReading, long receivedMillis) {}
+
+    /** What one watch has said so far. */
+    private static final class View {
+        final Map<Integer, Said> sensors = new TreeMap<>();
+        final Map<Integer, Long> highestSeqs = new HashMap<>();
+        long heardMillis;
+        boolean complete;
+    }
+
+    private final Findings verified = new Findings();
+    private final Findings omitted = new Findings();
+    private final Findings backwards = new Findings();
+    private final Roster roster;
+    private final FaultLog faults;
+    private final Labels labels;
+    private final Monotonic monotonic;
+    private final Map<Integer, View> views = new HashMap<>();
+
+    /** For each sensor, its highest number so far, by when a search first showed that. Only the last few matter. */
+    private final Map<Integer, TreeMap<Long, Long>> shownSeqs = new HashMap<>();
+
+    WatchCheck(Roster roster, FaultLog faults, Labels labels, Monotonic monotonic) {
+        this.roster = roster;
+        this.faults = faults;
+        this.labels = labels;
+        this.monotonic = monotonic;
+    }
+
+    /** Notes the readings of a search's page, which every watch must soon have too. */
+    void noteShown(ReceivedPage page, int[] sensors) {
+        Rows rows = page.answer().rows();
+        for (int row = 0; !views.isEmpty() && row < sensors.length; row++) {
+            TreeMap<Long, Long> seqs = shownSeqs.computeIfAbsent(sensors[row], _ -> new TreeMap<>(Map.of(0L, 0L)));
+            if (rows.seq(row) > seqs.lastEntry().getValue()) {
+                seqs.put(page.receivedMillis(), rows.seq(row));
+                seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS)).clear();
+            }
+        }
+    }
+
+    void check(WatchRecord record) {
+        View view = views.computeIfAbsent(record.watch(), _ -> new View());
+        if (view.complete && record.receivedMillis() - view.heardMillis > SILENCE_MILLIS) {
+            report(omitted, "it has been silent since " + view.heardMillis + ", and its app took that for no change", record);
+        }
+        view.heardMillis = record.receivedMillis();
+        switch (record.event()) {
+            case WatchEvent.Snapshot(Answer answer) -> takeRows(view, answer.rows(), record.openedMillis(), record);
+            case WatchEvent.Change(Rows rows, List<String> left) -> {
+                // A change may come from a search that a fault held up for any time. The next status then says so.
+                takeRows(view, rows, isDisturbed(record) ? record.openedMillis() : sinceMillis(record), record);
+                view.sensors.keySet().removeIf(sensor -> left.contains(roster.sensors().id(sensor)));
+            }
+            case WatchEvent.Status status -> checkStatus(view, status, record);
+            case WatchEvent.End(Refusal reason) -> report(omitted, "it gave up: " + reason.getMessage(), record);
+        }
+    }
+
+    private void takeRows(View view, Rows rows, long sinceMillis, WatchRecord record) {
+        long nowMillis = record.receivedMillis();
+        int[] sensors = roster.resolve(rows);
+        ReceivedPage page = new ReceivedPage(new Answer(rows.counts(), 0, rows, true, List.of(), null, nowMillis), sinceMillis, nowMillis, 0);
+        monotonic.checkReadings(page, sensors);
+        labels.checkClaims(record.query(), page, sensors);
+        labels.checkEvidence(record.query(), page, sensors);
+        for (int row = 0; row < sensors.length; row++) {
+            view.sensors.put(sensors[row], new Said(rows.label(row), rows.hasReading(row), nowMillis));
+            if (rows.label(row) == Label.VERIFIED_MATCH) {
+                report(verified, rows.id(row) + " is called verified", record);
+            }
+            if (rows.hasReading(row)) {
+                backwards.countCase();
+                if (view.highestSeqs.merge(sensors[row], rows.seq(row), Math::max) > rows.seq(row)) {
+                    report(backwards, rows.id(row) + " went back to #" + rows.seq(row), record);
+                }
+            }
+        }
+    }
+
+    private void checkStatus(View view, WatchEvent.Status status, WatchRecord record) {
+        view.complete = status.complete();
+        if (!status.complete()) {
+            if (!isDisturbed(record)) {
+                report(omitted, "it is blind, though there is no fault", record);
+            }
+            return;
+        }
+        omitted.countCase();
+        Members scope = roster.scope(record.query().kind(), record.query().area(), sinceMillis(record), record.receivedMillis());
+        IntStream.of(scope.certain())
+                .filter(sensor -> !view.sensors.containsKey(sensor))
+                .forEach(sensor -> report(omitted, roster.sensors().id(sensor) + " is missing", record));
+        Set<Integer> allowed = scope.all().boxed().collect(Collectors.toSet());
+        view.sensors.forEach((sensor, said) -> {
+            String fault = allowed.contains(sensor)
+                    ? staleness(sensor, said, view.highestSeqs.getOrDefault(sensor, 0L), record)
+                    : "is out of scope";
+            if (fault != null) {
+                report(omitted, (sensor < 0 ? "an unknown sensor" : roster.sensors().id(sensor)) + " " + fault, record);
+            }
+        });
+    }
+
+    /** What the watch should have said of a sensor by now, and has not. */
+    private @Nullable String staleness(int sensor, Said said, long highestSeq, WatchRecord record) {
+        TreeMap<Long, Long> seqs = shownSeqs.get(sensor);
+        Map.Entry<Long, Long> due = seqs == null ? null : seqs.floorEntry(sinceMillis(record));
+        // A rejected row never shows its reading, and any row may leave it out during a fault or a move.
+        boolean mayHideIt = said.label() == Label.REJECTED
+                || (!said.hasReading()
+                        && (isDisturbed(record) || roster.isWrittenTo(sensor, due == null ? 0 : due.getKey(), record.receivedMillis())));
+        if (due != null && highestSeq < due.getValue() && !mayHideIt) {
+            return "is still at #" + highestSeq + ", though a search showed #" + due.getValue() + " at " + due.getKey();
+        }
+        long agedMillis = sinceMillis(record) - AGEING_MILLIS;
+        boolean outlived = said.label() != Label.UNCHECKED
+                && said.receivedMillis() < agedMillis
+                && labels.hasOnlyOldEvidence(record.query(), sensor, agedMillis, record.receivedMillis());
+        return outlived ? "is still " + said.label() + ", with no evidence within max_age_s" : null;
+    }
+
+    /** The event shows all that was saved before this time. */
+    private long sinceMillis(WatchRecord record) {
+        long lagMillis = LAG_MILLIS + (isDisturbed(record) ? SILENCE_MILLIS : 0);
+        return Math.max(record.openedMillis(), record.receivedMillis() - lagMillis);
+    }
+
+    private boolean isDisturbed(WatchRecord record) {
+        return faults.overlaps(record.receivedMillis() - SILENCE_MILLIS, record.receivedMillis());
+    }
+
+    private static void report(Findings findings, String fault, WatchRecord record) {
+        findings.violation(() -> "in watch " + record.watch() + " at " + record.receivedMillis() + ", " + fault + ", in " + record.query());
+    }
+
+    Verdict freshness() {
+        return verified.verdict();
+    }
+
+    Verdict completeness() {
+        return omitted.verdict();
+    }
+
+    Verdict monotonic() {
+        return backwards.verdict();
+    }
+}
