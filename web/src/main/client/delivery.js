@@ -3,6 +3,7 @@ import { nowMs } from "./clock.js";
 
 const VERIFIED_MS = 5000;
 const DEFAULT_CONFIDENCE = 0.9;
+const MOST_SENSORS_A_WATCH = 10_000;
 
 /**
  * Keeps the freshness and sequence promises for one user, by the method that the Java client's `Delivery` explains.
@@ -43,6 +44,41 @@ export class Delivery {
   /** @param {number} ticket of a request that failed */
   abandon(ticket) {
     this.#underWay.delete(ticket);
+    this.#forgetOldest();
+  }
+
+  /** As `begin`, for a watch's stream. It makes room for the watch's own readings. */
+  beginWatch() {
+    this.#maxRemembered += MOST_SENSORS_A_WATCH;
+    return this.begin();
+  }
+
+  /**
+   * Whether a stream has lasted so long that readings which it needs have been forgotten. Its watch then starts again.
+   * @param {number} ticket
+   */
+  hasOutlived(ticket) {
+    return ticket <= this.#forgottenThroughTicket;
+  }
+
+  /**
+   * As `deliver`, for one event of a watch. Its request stays under way.
+   * @param {number} ticket
+   * @param {Query} query
+   * @param {Candidate[]} candidates
+   */
+  deliverEvent(ticket, query, candidates) {
+    for (const candidate of candidates) this.#keepRising(ticket, query, candidate);
+    this.#forgetOldest();
+  }
+
+  /** @param {number} ticket */
+  endWatch(ticket) {
+    this.#maxRemembered -= MOST_SENSORS_A_WATCH;
+    this.abandon(ticket);
+  }
+
+  #forgetOldest() {
     const [oldestTicket = Infinity] = this.#underWay;
     for (const [id, { lastTicket }] of this.#shown) {
       if (lastTicket >= oldestTicket && this.#shown.size <= this.#maxRemembered) break;

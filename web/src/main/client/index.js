@@ -1,6 +1,7 @@
-/** @import { Answer, Estimate, Kind, Options, Overview, Query } from "./types.js" */
+/** @import { Answer, Estimate, Kind, Options, Overview, Query, WatchEvent } from "./types.js" */
 import { Delivery, onlyCounted } from "./delivery.js";
 import { HarbingerError, Servers } from "./servers.js";
+import { Watch } from "./watch.js";
 
 export { nowMs } from "./clock.js";
 export { demoteExpired } from "./delivery.js";
@@ -33,13 +34,12 @@ export class HarbingerClient {
      * @param {number} spentMs
      */
     const path = (spentMs) =>
-      searchPath(
+      pathOf(
+        "search",
         spentMs === 0 || waitMs === 0 ? query : { ...query, wait_ms: Math.max(1, Math.floor(waitMs - spentMs)) },
       );
     const isComplete = (/** @type {Answer} */ body) => requireRows(query, body).complete;
-    const { intersects, buffer_m } = query;
-    const posted =
-      intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
+    const posted = bodyOf(query);
     const ticket = this.#delivery.begin();
     try {
       const { body, headers, sentMs } = await this.#servers.get({ path, posted, waitMs, isComplete, signal });
@@ -72,6 +72,26 @@ export class HarbingerClient {
       if (!next) return;
       cursor = next;
     }
+  }
+
+  /**
+   * Watches a reliable search: one snapshot, and then changes and statuses, until the loop is left or `signal` aborts.
+   * When a server fails it gives a status that is not complete, starts again on another, and reports only the differences.
+   * It throws only if no server would take it, as with a bad parameter or a revoked key.
+   * @param {Query} query
+   * @param {{signal?: AbortSignal}} [options]
+   * @returns {AsyncGenerator<WatchEvent, void>}
+   */
+  watch(query, { signal } = {}) {
+    // Without these, two snapshots could not be compared.
+    /** @type {Query["fields"]} */
+    const fields = query.fields && [...query.fields, "label", "reason", "reading"];
+    const path = pathOf("watch", {
+      ...query,
+      fields,
+      rejected: query.rejected === "count" ? undefined : query.rejected,
+    });
+    return new Watch(this.#servers, this.#delivery, query, { path, posted: bodyOf(query), signal }).events();
   }
 
   /**
@@ -113,10 +133,18 @@ export class HarbingerClient {
 }
 
 /** @param {Query} query */
-function searchPath({ where = {}, ...rest }) {
+function bodyOf({ intersects, buffer_m }) {
+  return intersects === undefined && buffer_m === undefined ? undefined : JSON.stringify({ intersects, buffer_m });
+}
+
+/**
+ * @param {"search" | "watch"} call
+ * @param {Query} query
+ */
+function pathOf(call, { where = {}, ...rest }) {
   const filters = Object.entries(where).map(([key, value]) => [`where.${key}`, value]);
   const others = Object.entries({ ...rest, intersects: undefined, buffer_m: undefined });
-  return `/v1/search?${parameters([...others, ...filters])}`;
+  return `/v1/${call}?${parameters([...others, ...filters])}`;
 }
 
 /** @param {unknown[][]} pairs of a name and a value, which is left out if it is undefined */

@@ -202,11 +202,7 @@ export class Servers {
     const { url } = this.#links[server];
     const sentMs = nowMs();
     try {
-      const method = posted ? "POST" : "GET";
-      const headers = new Headers(this.#headers);
-      if (posted) headers.set("Content-Type", "application/json");
-      // An answer from a cache would be verified from the wrong moment.
-      const response = await fetch(url + path(spentMs), { method, headers, body: posted, signal, cache: "no-store" });
+      const response = await this.#fetch(url + path(spentMs), posted, signal);
       this.#links[server].heardMs = performance.now();
       if (!this.#generations.admits(response.headers)) {
         const why = `${url} is from an earlier generation of the cluster than another server, so its data is out of date`;
@@ -223,12 +219,53 @@ export class Servers {
           tookMs: nowMs() - sentMs,
         };
       }
-      const { detail = `${url} answered ${response.status}`, parameter } = await jsonOf(response).catch(() => ({}));
-      return { server, error: new HarbingerError(response.status, detail, parameter) };
+      return { server, error: await refusalIn(response, url) };
     } catch (cause) {
       return { server, error: new Unanswered(`${url} gave no usable reply (${cause})`), unreachable: true };
     }
   }
+
+  /** The server that last gave a complete answer. */
+  get preferred() {
+    return this.#preferred;
+  }
+
+  /**
+   * Asks one server, once, and gives its reply's text as that arrives.
+   * @param {number} server counts on from the last to the first
+   * @param {{path: string, posted?: string, signal: AbortSignal}} request
+   * @returns {AsyncGenerator<string, void>}
+   */
+  async *stream(server, { path, posted, signal }) {
+    const { url } = this.#links[server % this.#links.length];
+    const response = await this.#fetch(url + path, posted, signal);
+    if (!response.ok || !response.body) throw await refusalIn(response, url);
+    const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      yield piece.value;
+    }
+  }
+
+  /**
+   * @param {string} address
+   * @param {string | undefined} posted
+   * @param {AbortSignal | undefined} signal
+   */
+  #fetch(address, posted, signal) {
+    const headers = new Headers(this.#headers);
+    if (posted) headers.set("Content-Type", "application/json");
+    // An answer from a cache would be verified from the wrong moment.
+    return fetch(address, { method: posted ? "POST" : "GET", headers, body: posted, signal, cache: "no-store" });
+  }
+}
+
+/**
+ * @param {Response} response
+ * @param {string} url
+ */
+async function refusalIn(response, url) {
+  const { detail = `${url} answered ${response.status}`, parameter } = await jsonOf(response).catch(() => ({}));
+  return new HarbingerError(response.status, detail, parameter);
 }
 
 /**

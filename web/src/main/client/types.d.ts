@@ -94,6 +94,21 @@ export interface Answer {
   sent_at: string;
 }
 
+/** The sensors that have entered a watch's scope or have a new label, reading or place, and the ids that have left it. */
+export interface WatchChange extends Pick<Answer, "candidates" | "rejected"> {
+  type: "change";
+  left: string[];
+}
+
+/** While `complete` is false, changes in the `missing` boxes go unnoticed. */
+export interface WatchStatus extends Pick<Answer, "complete" | "missing" | "counts" | "sent_at"> {
+  type: "status";
+  /** Added by the client when it has lost its server. */
+  reason?: string;
+}
+
+export type WatchEvent = (Answer & { type: "snapshot" }) | WatchChange | WatchStatus;
+
 /** As `GET /v1/sensors/{id}/estimate` gives it. */
 export interface Estimate {
   id: string;

@@ -1,0 +1,66 @@
+/** @import { Answer, Candidate, Rejected, WatchChange } from "./types.js" */
+
+/** @typedef {{label: string, seq?: number, lat?: number, lon?: number, unconfirmed: boolean}} Known */
+
+/** The label, reading and place that a watch last reported for each sensor, so that a new snapshot can be told as a change. */
+export class KnownRows {
+  /** @type {Map<string, Known>} */
+  #sensors = new Map();
+
+  /** @returns {Answer["counts"]} */
+  counts() {
+    const labels = [...this.#sensors.values()].map(({ label }) => label);
+    const count = (/** @type {string} */ wanted) => labels.filter((label) => label === wanted).length;
+    return {
+      in_scope: labels.length,
+      verified_match: 0,
+      predicted_match: count("predicted-match"),
+      unchecked: count("unchecked"),
+      rejected: count("rejected"),
+    };
+  }
+
+  /** @param {Omit<WatchChange, "type">} change */
+  update({ candidates, rejected, left }) {
+    for (const row of [...candidates, ...rejected]) this.#sensors.set(row.id, essence(row));
+    for (const id of left) this.#sensors.delete(id);
+  }
+
+  /**
+   * Takes in a new snapshot. Inside its missing areas, sensors stay as they were known.
+   * @param {Answer} snapshot
+   * @returns {WatchChange[]} one change, or none if nothing differs
+   */
+  replace(snapshot) {
+    const differs = (/** @type {Candidate | Rejected} */ row) =>
+      !essence(row).unconfirmed && JSON.stringify(essence(row)) !== JSON.stringify(this.#sensors.get(row.id));
+    const listed = new Set([...snapshot.candidates, ...snapshot.rejected].map(({ id }) => id));
+    const candidates = snapshot.candidates.filter(differs);
+    const rejected = snapshot.rejected.filter(differs);
+    const left = [...this.#sensors]
+      .filter(([id, known]) => !listed.has(id) && !snapshot.missing.some((box) => mayBeIn(box, known)))
+      .map(([id]) => id);
+    this.update({ candidates, rejected, left });
+    return candidates.length + rejected.length + left.length > 0
+      ? [{ type: "change", candidates, rejected, left }]
+      : [];
+  }
+}
+
+/**
+ * @param {Partial<Candidate>} row
+ * @returns {Known}
+ */
+function essence({ label, reason, reading, lat, lon }) {
+  return { label: label ?? "rejected", seq: reading?.seq, lat, lon, unconfirmed: reason === "shard-unavailable" };
+}
+
+/**
+ * A row that came without its place may be anywhere.
+ * @param {Answer["missing"][number]} box
+ * @param {Known} known
+ */
+function mayBeIn([west, south, east, north], { lat, lon }) {
+  if (lat === undefined || lon === undefined) return true;
+  return south <= lat && lat <= north && (west <= east ? west <= lon && lon <= east : west <= lon || lon <= east);
+}
