@@ -57,7 +57,11 @@ final class TrialCommand implements Callable<Integer> {
             description = "Afterwards, time each of these spells. FORM is json, gzip, packed or binary.")
     List<String> spells = List.of();
 
-    @Option(names = "--watches", paramLabel = "N", description = "Afterwards, time this many watches beside the traffic, and then asking their queries every 5 s.")
+    @Option(
+            names = "--watches",
+            paramLabel = "N",
+            description =
+                    "Afterwards, time this many watches beside the traffic, and then asking their queries every 5 s.")
     int watches;
 
     @Option(

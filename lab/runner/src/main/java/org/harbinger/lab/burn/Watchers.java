@@ -17,6 +17,7 @@ import org.harbinger.lab.replay.SimServer;
 import org.harbinger.lab.traffic.QueryPlaces;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
+
 /** Apps that watch the town through a whole simulated run, and show the judge every event. */
 final class Watchers {
     private static final long TURN_NANOS = 61_000_000_000L;
@@ -36,15 +37,19 @@ final class Watchers {
     static void start(Replay replay, RandomGenerator random) {
         QueryPlaces places = new QueryPlaces(replay.world().city(), 0);
         Area.Circle near = places.circleNear(0, 100, 300, random);
-        Area route = RouteArea.of(Positions.ofLonLat(near.lon() - 0.01, near.lat() - 0.005, near.lon() + 0.01, near.lat() + 0.005), 150);
+        Area route = RouteArea.of(
+                Positions.ofLonLat(near.lon() - 0.01, near.lat() - 0.005, near.lon() + 0.01, near.lat() + 0.005), 150);
         // With nothing rejected, every row shows its reading, so the checker can tell whether it is the newest.
-        Query docks = Query.of("bike-dock", near, Range.atLeast(5), Mode.RELIABLE).withThresholds(0.9, 0);
+        Query docks =
+                Query.of("bike-dock", near, Range.atLeast(5), Mode.RELIABLE).withThresholds(0.9, 0);
         Query bays = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE);
-        Watchers watchers = new Watchers(replay, List.of(
-                docks,
-                bays.withMaxAgeSeconds(180),
-                docks.withArea(places.circleNear(0, 100, 300, random)),
-                bays.withArea(route).withThresholds(0.9, 0)));
+        Watchers watchers = new Watchers(
+                replay,
+                List.of(
+                        docks,
+                        bays.withMaxAgeSeconds(180),
+                        docks.withArea(places.circleNear(0, 100, 300, random)),
+                        bays.withArea(route).withThresholds(0.9, 0)));
         Loop loop = replay.client().loop();
         var _ = loop.repeat(1_000_000_000, watchers::followServers);
         var _ = loop.repeat(TURN_NANOS, watchers::replaceOldest);
@@ -70,6 +75,10 @@ final class Watchers {
         Query query = queries.get(number % queries.size());
         Clock clock = replay.client().clock();
         long openedMillis = clock.wallMillis();
-        open.add(replay.client().watch(query, event -> replay.judge().watched(new WatchRecord(number, query, openedMillis, event, clock.wallMillis()))));
+        open.add(replay.client()
+                .watch(
+                        query,
+                        event -> replay.judge()
+                                .watched(new WatchRecord(number, query, openedMillis, event, clock.wallMillis()))));
     }
 }

@@ -1,6 +1,5 @@
 package org.harbinger.lab.check;
 
-import org.harbinger.lab.evidence.WatchRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Kind;
@@ -11,6 +10,7 @@ import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.evidence.WatchRecord;
 import org.harbinger.lab.evidence.Write;
 
 /**
@@ -29,7 +29,7 @@ public final class Checker {
     private final Monotonic monotonic;
     private final Labels labels;
     private final SavedPushes pushes;
-private final WatchCheck watches;
+    private final WatchCheck watches;
 
     /**
      * Makes a checker for one run.
@@ -53,7 +53,7 @@ private final WatchCheck watches;
         monotonic = new Monotonic(roster.sensors(), readings, historyEndMillis);
         labels = new Labels(roster, readings, faults, kinds, historyEndMillis);
         pushes = new SavedPushes(roster, labels);
-watches = new WatchCheck(roster, faults, labels, monotonic);
+        watches = new WatchCheck(roster, faults, labels, monotonic);
     }
 
     public void contact(LoggedContact contact) {
@@ -90,7 +90,7 @@ watches = new WatchCheck(roster, faults, labels, monotonic);
             sensors.add(roster.resolve(page.answer().rows()));
             labels.checkClaims(exchange.request().query(), page, sensors.getLast());
             pushes.check(page, sensors.getLast());
-watches.noteShown(page, sensors.getLast());
+            watches.noteShown(page, sensors.getLast());
             if (exchange.request().sampled()) {
                 monotonic.checkOrder(exchange.request().client(), page, sensors.getLast());
             }

@@ -198,7 +198,8 @@ final class Labels {
 
     /** Whether all of a sensor's evidence was past {@code max_age_s} throughout a stretch of time, so that no label could rest on it. */
     boolean hasOnlyOldEvidence(Query query, int sensor, long fromMillis, long toMillis) {
-        LoggedContact newest = ReadingBook.later(readings.newest(sensor, toMillis), readings.lastUplink(sensor, toMillis));
+        LoggedContact newest =
+                ReadingBook.later(readings.newest(sensor, toMillis), readings.lastUplink(sensor, toMillis));
         long takenMillis = Math.max(historyEndMillis, newest == null ? Long.MIN_VALUE : newest.timeMillis());
         return fromMillis - takenMillis > limitMillis(query)
                 && !isTimeUnknown(fromMillis, toMillis)

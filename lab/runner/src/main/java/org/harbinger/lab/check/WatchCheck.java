@@ -18,6 +18,7 @@ import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.WatchRecord;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Holds watches to the promises. The rows of each event are checked like a search's. Whenever a watch says that it is complete,
  * all that it has sent so far must add up to an answer that a recent search could have given.
@@ -69,7 +70,8 @@ final class WatchCheck {
             TreeMap<Long, Long> seqs = shownSeqs.computeIfAbsent(sensors[row], _ -> new TreeMap<>(Map.of(0L, 0L)));
             if (rows.seq(row) > seqs.lastEntry().getValue()) {
                 seqs.put(page.receivedMillis(), rows.seq(row));
-                seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS)).clear();
+                seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS))
+                        .clear();
             }
         }
     }
@@ -77,7 +79,10 @@ final class WatchCheck {
     void check(WatchRecord record) {
         View view = views.computeIfAbsent(record.watch(), _ -> new View());
         if (view.complete && record.receivedMillis() - view.heardMillis > SILENCE_MILLIS) {
-            report(omitted, "it has been silent since " + view.heardMillis + ", and its app took that for no change", record);
+            report(
+                    omitted,
+                    "it has been silent since " + view.heardMillis + ", and its app took that for no change",
+                    record);
         }
         view.heardMillis = record.receivedMillis();
         switch (record.event()) {
@@ -85,7 +90,9 @@ final class WatchCheck {
             case WatchEvent.Change(Rows rows, List<String> left) -> {
                 // A change may come from a search that a fault held up for any time. The next status then says so.
                 takeRows(view, rows, isDisturbed(record) ? record.openedMillis() : sinceMillis(record), record);
-                view.sensors.keySet().removeIf(sensor -> left.contains(roster.sensors().id(sensor)));
+                view.sensors
+                        .keySet()
+                        .removeIf(sensor -> left.contains(roster.sensors().id(sensor)));
             }
             case WatchEvent.Status status -> checkStatus(view, status, record);
             case WatchEvent.End(Refusal reason) -> report(omitted, "it gave up: " + reason.getMessage(), record);
@@ -95,7 +102,8 @@ final class WatchCheck {
     private void takeRows(View view, Rows rows, long sinceMillis, WatchRecord record) {
         long nowMillis = record.receivedMillis();
         int[] sensors = roster.resolve(rows);
-        ReceivedPage page = new ReceivedPage(new Answer(rows.counts(), 0, rows, true, List.of(), null, nowMillis), sinceMillis, nowMillis, 0);
+        ReceivedPage page = new ReceivedPage(
+                new Answer(rows.counts(), 0, rows, true, List.of(), null, nowMillis), sinceMillis, nowMillis, 0);
         monotonic.checkReadings(page, sensors);
         labels.checkClaims(record.query(), page, sensors);
         labels.checkEvidence(record.query(), page, sensors);
@@ -122,7 +130,8 @@ final class WatchCheck {
             return;
         }
         omitted.countCase();
-        Members scope = roster.scope(record.query().kind(), record.query().area(), sinceMillis(record), record.receivedMillis());
+        Members scope = roster.scope(
+                record.query().kind(), record.query().area(), sinceMillis(record), record.receivedMillis());
         IntStream.of(scope.certain())
                 .filter(sensor -> !view.sensors.containsKey(sensor))
                 .forEach(sensor -> report(omitted, roster.sensors().id(sensor) + " is missing", record));
@@ -132,7 +141,10 @@ final class WatchCheck {
                     ? staleness(sensor, said, view.highestSeqs.getOrDefault(sensor, 0L), record)
                     : "is out of scope";
             if (fault != null) {
-                report(omitted, (sensor < 0 ? "an unknown sensor" : roster.sensors().id(sensor)) + " " + fault, record);
+                report(
+                        omitted,
+                        (sensor < 0 ? "an unknown sensor" : roster.sensors().id(sensor)) + " " + fault,
+                        record);
             }
         });
     }
@@ -141,11 +153,7 @@ final class WatchCheck {
     private @Nullable String staleness(int sensor, Said said, long highestSeq, WatchRecord record) {
         TreeMap<Long, Long> seqs = shownSeqs.get(sensor);
         Map.Entry<Long, Long> due = seqs == null ? null : seqs.floorEntry(sinceMillis(record));
-        // A rejected row never shows its reading, and any row may leave it out during a fault or a move.
-        boolean mayHideIt = said.label() == Label.REJECTED
-                || (!said.hasReading()
-                        && (isDisturbed(record) || roster.isWrittenTo(sensor, due == null ? 0 : due.getKey(), record.receivedMillis())));
-        if (due != null && highestSeq < due.getValue() && !mayHideIt) {
+        if (due != null && highestSeq < due.getValue() && !mayLackReading(sensor, said, due.getKey(), record)) {
             return "is still at #" + highestSeq + ", though a search showed #" + due.getValue() + " at " + due.getKey();
         }
         long agedMillis = sinceMillis(record) - AGEING_MILLIS;
@@ -153,6 +161,15 @@ final class WatchCheck {
                 && said.receivedMillis() < agedMillis
                 && labels.hasOnlyOldEvidence(record.query(), sensor, agedMillis, record.receivedMillis());
         return outlived ? "is still " + said.label() + ", with no evidence within max_age_s" : null;
+    }
+
+    /** A rejected row never shows its reading. A fault may hide one, and a move or a forced recovery drops it, from searches too. */
+    private boolean mayLackReading(int sensor, Said said, long shownMillis, WatchRecord record) {
+        long nowMillis = record.receivedMillis();
+        return said.label() == Label.REJECTED
+                || (!said.hasReading()
+                        && (faults.overlaps(shownMillis, nowMillis)
+                                || roster.isWrittenTo(sensor, shownMillis, nowMillis)));
     }
 
     /** The event shows all that was saved before this time. */
@@ -166,7 +183,8 @@ final class WatchCheck {
     }
 
     private static void report(Findings findings, String fault, WatchRecord record) {
-        findings.violation(() -> "in watch " + record.watch() + " at " + record.receivedMillis() + ", " + fault + ", in " + record.query());
+        findings.violation(() -> "in watch " + record.watch() + " at " + record.receivedMillis() + ", " + fault
+                + ", in " + record.query());
     }
 
     Verdict freshness() {

@@ -2,6 +2,7 @@ package org.harbinger.lab.evidence;
 
 import org.harbinger.api.Query;
 import org.harbinger.api.WatchEvent;
+
 /**
  * One event of a watch, as the Java client gave it to its app. Times are Unix times.
  *

@@ -1,19 +1,19 @@
 package org.harbinger.lab.replay;
 
-import java.util.function.Consumer;
-import org.harbinger.api.WatchEvent;
-import org.harbinger.client.Watch;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.api.WatchEvent;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
+import org.harbinger.client.Watch;
 import org.harbinger.lab.load.AsSent;
 import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.wire.Format;
@@ -33,7 +33,7 @@ final class SimApps {
 
     /** Gives the answer as its server sent it. The run breaks off if the client delivers an expired verification. */
     CompletableFuture<Answer> search(PlannedQuery request, Query page) {
-Session session = newSession(new App(request.app(), request.isJudged()));
+        Session session = newSession(new App(request.app(), request.isJudged()));
         CompletableFuture<Answer> asSent = new CompletableFuture<>();
         return session.search(page, arrival -> asSent.complete(AsSent.copy(arrival.answer())))
                 .thenCompose(delivered -> {

@@ -1,7 +1,5 @@
 package org.harbinger.lab.replay;
 
-import org.harbinger.api.WatchEvent;
-import org.harbinger.client.Watch;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
@@ -18,6 +16,8 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.client.Watch;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;

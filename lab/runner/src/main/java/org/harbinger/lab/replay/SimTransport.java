@@ -1,10 +1,9 @@
 package org.harbinger.lab.replay;
 
-import java.util.List;
-import org.harbinger.wire.Parameters;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,6 +25,7 @@ import org.harbinger.wire.AnswerEncoder;
 import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
 import org.harbinger.wire.Json;
+import org.harbinger.wire.Parameters;
 import org.harbinger.wire.Problem;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
@@ -47,9 +47,9 @@ final class SimTransport implements Transport {
 
     private final Rig rig;
     /** Those that its client was told of. */
-private final List<SimServer> servers;
+    private final List<SimServer> servers;
 
-private final Host host;
+    private final Host host;
     private final Loop loop;
     private final RandomGenerator random;
     private final boolean withRows;
@@ -58,7 +58,7 @@ private final Host host;
     /** Answers that nobody judges travel without their rows, which would cost a replay much of its time. */
     SimTransport(Rig rig, boolean withRows) {
         this.rig = rig;
-this.servers = List.copyOf(rig.servers());
+        this.servers = List.copyOf(rig.servers());
         this.host = rig.simulation().observer();
         this.loop = host.loops().getFirst();
         this.random = rig.simulation().newRandom();
@@ -98,8 +98,8 @@ this.servers = List.copyOf(rig.servers());
                 .orElseThrow();
         return (message, listener) -> {
             CompletableFuture<Line.Response> reply = listener instanceof Line.StreamListener stream
- ? new SimWatchStream(loop, stream).open(server, queryOf(message), appOf(message))
- : server.call(TIMEOUT, (life, on) -> serve(message, life, on));
+                    ? new SimWatchStream(loop, stream).open(server, queryOf(message), appOf(message))
+                    : server.call(TIMEOUT, (life, on) -> serve(message, life, on));
             reply.whenComplete((response, failure) -> {
                 if (failure == null) {
                     onHeard.run();
@@ -131,7 +131,9 @@ ClusterGeneration generation = life.node().topology().generation();
 
     private static Query queryOf(Line.Message message) {
         Parameters parameters = Url.parse(message.target()).parameters();
-        return message.body().length == 0 ? SearchUrl.parse(parameters) : SearchUrl.parse(parameters, SearchBody.parse(message.body()));
+        return message.body().length == 0
+                ? SearchUrl.parse(parameters)
+                : SearchUrl.parse(parameters, SearchBody.parse(message.body()));
     }
 
     private static String appOf(Line.Message message) {

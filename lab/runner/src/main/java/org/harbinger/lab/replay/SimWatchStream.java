@@ -10,6 +10,7 @@ import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 import org.harbinger.wire.Bytes;
 import org.harbinger.wire.WatchEncoder;
+
 /** Carries one watch's events from a simulated server to the Java client, in order, as the bytes of the servers' own encoder. */
 final class SimWatchStream {
     private static final Duration LONGER_THAN_ANY_RUN = Duration.ofDays(100);

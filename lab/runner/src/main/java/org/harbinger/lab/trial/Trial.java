@@ -1,7 +1,5 @@
 package org.harbinger.lab.trial;
 
-import org.harbinger.api.Query;
-import org.harbinger.api.Refusal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +13,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
@@ -66,17 +66,23 @@ public final class Trial {
     private final ClusterLayout layout;
     private final Options options;
     private final List<Spell> spells;
-private final List<Query> watched;
+    private final List<Query> watched;
     private final Consumer<String> progress;
     private final Map<String, Double> stepSeconds = new LinkedHashMap<>();
     private final List<Consumer<ReportFiles>> findings = new ArrayList<>();
     private long stepBeganNanos = System.nanoTime();
     private double cpuSeconds;
 
-/** After the scenario it times the {@code spells}, and then so many {@code watches}. */
-public Trial(World world, ClusterLayout layout, Options options, List<Spell> spells, int watches, Consumer<String> progress) {
-Refusal.require(watches >= 0, "--watches", "must not be negative");
-this.watched = WatchTrial.draw(world, watches);
+    /** After the scenario it times the {@code spells}, and then so many {@code watches}. */
+    public Trial(
+            World world,
+            ClusterLayout layout,
+            Options options,
+            List<Spell> spells,
+            int watches,
+            Consumer<String> progress) {
+        Refusal.require(watches >= 0, "--watches", "must not be negative");
+        this.watched = WatchTrial.draw(world, watches);
         this.spells = spells;
         this.world = world;
         this.layout = layout;
@@ -223,12 +229,13 @@ this.watched = WatchTrial.draw(world, watches);
                 findings.add(files -> files.put("spells", steps));
                 ended("spells");
             }
-if (!watched.isEmpty()) {
-    RisingRate unjudged = new RisingRate(world, http, schedule, meter, new Witness() {}, progress);
-    WatchTrial.Result result = new WatchTrial(world, cluster.urls(), http, options.sending(), meter, unjudged).run(watched);
-    findings.add(files -> files.put("watches", result).remark("Watches", result.describe()));
-    ended("watches");
-}
+            if (!watched.isEmpty()) {
+                RisingRate unjudged = new RisingRate(world, http, schedule, meter, new Witness() {}, progress);
+                WatchTrial.Result result =
+                        new WatchTrial(world, cluster.urls(), http, options.sending(), meter, unjudged).run(watched);
+                findings.add(files -> files.put("watches", result).remark("Watches", result.describe()));
+                ended("watches");
+            }
             cluster.field().command("radio-off");
             new Audit(world, writes).run(http, recorder);
             ended("read_back");

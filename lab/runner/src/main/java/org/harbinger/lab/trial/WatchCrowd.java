@@ -12,6 +12,7 @@ import org.harbinger.client.transport.Transport;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.WatchEncoder;
+
 /**
  * Many apps that follow one query each, by a watch or by asking every five seconds. They count their bytes and parse nothing, so
  * that one process can play tens of thousands. Closing the crowd hangs up.
@@ -42,22 +43,24 @@ final class WatchCrowd implements AutoCloseable {
 
     /** Opens the watches, evenly over some time. */
     void watch(long overNanos) {
-        forEachApp(overNanos, (query, line, _) -> line.send(message(WatchEncoder.target(query), query), new Line.StreamListener() {
-            @Override
-            public void received(byte[] part) {
-                bytes.add(part.length);
-            }
+        forEachApp(
+                overNanos,
+                (query, line, _) -> line.send(message(WatchEncoder.target(query), query), new Line.StreamListener() {
+                    @Override
+                    public void received(byte[] part) {
+                        bytes.add(part.length);
+                    }
 
-            @Override
-            public void replied(Line.Response response) {
-                failures.increment();
-            }
+                    @Override
+                    public void replied(Line.Response response) {
+                        failures.increment();
+                    }
 
-            @Override
-            public void failed(Throwable cause) {
-                failures.increment();
-            }
-        }));
+                    @Override
+                    public void failed(Throwable cause) {
+                        failures.increment();
+                    }
+                }));
     }
 
     void poll() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
+import org.HdrHistogram.Recorder;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.PushedReading;
@@ -15,9 +16,8 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.HarbingerClient;
-import org.harbinger.runtime.Cancellable;
-import org.HdrHistogram.Recorder;
 import org.harbinger.lab.report.Latency;
+import org.harbinger.runtime.Cancellable;
 
 /**
  * Times how soon readings reach a few watches of the Java client. A probe's reading is dated from before its trip over the radio,
@@ -42,7 +42,8 @@ final class WatchDelays implements AutoCloseable {
         this.http = http;
         this.queries = queries;
         this.client = HarbingerClient.to(urls).build();
-        http.await(http.putSensors(IntStream.range(0, queries.size()).mapToObj(this::marker).toList()));
+        http.await(http.putSensors(
+                IntStream.range(0, queries.size()).mapToObj(this::marker).toList()));
         for (Query query : queries) {
             Map<String, Long> seqs = new HashMap<>();
             client.newSession().watch(query, event -> take(event, seqs));
@@ -53,7 +54,20 @@ final class WatchDelays implements AutoCloseable {
     private Sensor marker(int number) {
         Query query = queries.get(number);
         Area.Point centre = Objects.requireNonNull(query.area().anchor());
-        return new Sensor(MARKER + number, query.kind(), "", centre.lat(), centre.lon(), "", 0, 0, false, false, false, Map.of(), "");
+        return new Sensor(
+                MARKER + number,
+                query.kind(),
+                "",
+                centre.lat(),
+                centre.lon(),
+                "",
+                0,
+                0,
+                false,
+                false,
+                false,
+                Map.of(),
+                "");
     }
 
     /** The value is inside the range, since a rejected row shows no reading. */
@@ -84,7 +98,11 @@ final class WatchDelays implements AutoCloseable {
 
     /** The delays since the last call: from sending a push, and from deciding on a probe. */
     Map<String, Latency> takeDelays() {
-        return Map.of("push", Latency.ofMicros(pushes.getIntervalHistogram()), "probe", Latency.ofMicros(probes.getIntervalHistogram()));
+        return Map.of(
+                "push",
+                Latency.ofMicros(pushes.getIntervalHistogram()),
+                "probe",
+                Latency.ofMicros(probes.getIntervalHistogram()));
     }
 
     /** How many statuses have said that their watch was blind since the last call. */
@@ -96,6 +114,9 @@ final class WatchDelays implements AutoCloseable {
     public void close() {
         pushing.cancel();
         client.close();
-        IntStream.range(0, queries.size()).mapToObj(number -> http.remove(MARKER + number)).toList().forEach(http::await);
+        IntStream.range(0, queries.size())
+                .mapToObj(number -> http.remove(MARKER + number))
+                .toList()
+                .forEach(http::await);
     }
 }

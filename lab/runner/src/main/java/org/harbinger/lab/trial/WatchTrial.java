@@ -13,9 +13,9 @@ import org.harbinger.api.Refusal;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.lab.report.Latency;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
-import org.harbinger.lab.report.Latency;
 
 /**
  * Measures what watches cost beside a scenario's traffic, against asking the same queries every five seconds in JSON. The traffic
@@ -38,12 +38,24 @@ final class WatchTrial {
     record Cost(double cores, double megabytesPerS, long failures, Map<String, Latency> latencyMs) {}
 
     /** {@code cpuShare} and {@code bytesShare} are what watching adds, over what polling adds. */
-    record Result(int watches, List<Cost> alone, Cost watching, Cost polling, double cpuShare, double bytesShare, Map<String, Latency> delayMs, long blindStatuses) {
+    record Result(
+            int watches,
+            List<Cost> alone,
+            Cost watching,
+            Cost polling,
+            double cpuShare,
+            double bytesShare,
+            Map<String, Latency> delayMs,
+            long blindStatuses) {
         String describe() {
             return String.format(
                     Locale.ROOT,
                     "%,d take %.0f%% of the CPU and %.1f%% of the bytes of asking every 5 s; %d failed; 99%% of pushes arrive in %.0f ms",
-                    watches, 100 * cpuShare, 100 * bytesShare, watching.failures(), Objects.requireNonNull(delayMs.get("push")).p99());
+                    watches,
+                    100 * cpuShare,
+                    100 * bytesShare,
+                    watching.failures(),
+                    Objects.requireNonNull(delayMs.get("push")).p99());
         }
     }
 
@@ -65,10 +77,12 @@ final class WatchTrial {
 
     /** Draws so many of a scenario's reliable queries that have an area, and that a watch can have. */
     static List<Query> draw(World world, int count) {
-        Traffic mix = new Traffic(world.scenario().withEvents(List.of()), world.city(), 1, Long.MAX_VALUE / 2_000_000, 0, Slot.ONLY);
+        Traffic mix = new Traffic(
+                world.scenario().withEvents(List.of()), world.city(), 1, Long.MAX_VALUE / 2_000_000, 0, Slot.ONLY);
         List<Query> drawn = Stream.generate(() -> mix.next().query())
                 .limit(1_000L * count)
-                .filter(query -> query.mode() == Mode.RELIABLE && !query.area().isEverywhere() && query.confidence() < 1)
+                .filter(query ->
+                        query.mode() == Mode.RELIABLE && !query.area().isEverywhere() && query.confidence() < 1)
                 .limit(count)
                 .map(query -> query.withLimit(Query.MAX_LIMIT))
                 .toList();
@@ -120,6 +134,10 @@ final class WatchTrial {
         RisingRate.Step step = traffic.step(scenario.traffic().queriesPerSecond(), scenario.durationMillis(), 0);
         Meter.Reading last = meter.read();
         double seconds = (last.nanos() - first.nanos()) / 1e9;
-        return new Cost(Meter.Use.between(first, last).cpuSeconds() / seconds, (bytes.getAsLong() - firstBytes) / seconds / 1e6, failures.getAsLong(), step.latencyMs());
+        return new Cost(
+                Meter.Use.between(first, last).cpuSeconds() / seconds,
+                (bytes.getAsLong() - firstBytes) / seconds / 1e6,
+                failures.getAsLong(),
+                step.latencyMs());
     }
 }

@@ -1,6 +1,5 @@
 package org.harbinger.lab.burn;
 
-import org.harbinger.lab.evidence.FaultLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
+import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.Write;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.Rig;
@@ -201,10 +201,12 @@ public enum Drill implements Supplier<Map<String, Long>> {
                 dress(BurnTown.scenario(1, duration.toMillis()).withEvents(events)), servers(), TAIL_BYTES);
         try (Oracles oracles = new Oracles(replay, new SplittableRandom(1), () -> false, false)) {
             replay.setUp();
-if (this == WATCHES) {
-Watchers.start(replay, new SplittableRandom(1));
-replay.judge().fault(new FaultLog.Entry("cut-off", "each server", replay.timeline().unixMillis(15_000), Long.MAX_VALUE / 2));
-}
+            if (this == WATCHES) {
+                Watchers.start(replay, new SplittableRandom(1));
+                replay.judge()
+                        .fault(new FaultLog.Entry(
+                                "cut-off", "each server", replay.timeline().unixMillis(15_000), Long.MAX_VALUE / 2));
+            }
             CompletableFuture<List<Write>> writes = replay.play(null);
             perform(replay.rig(), oracles.editor());
             Map<String, Long> violations = new TreeMap<>(Map.of("replicas", 0L, "log", 0L));
