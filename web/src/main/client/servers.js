@@ -204,10 +204,7 @@ export class Servers {
     try {
       const response = await this.#fetch(url + path(spentMs), posted, signal);
       this.#links[server].heardMs = performance.now();
-      if (!this.#generations.admits(response.headers)) {
-        const why = `${url} is from an earlier generation of the cluster than another server, so its data is out of date`;
-        return { server, error: new Unanswered(why), unreachable: true };
-      }
+      if (!this.#generations.admits(response.headers)) return { server, error: superseded(url), unreachable: true };
       if (response.ok) {
         const body = await jsonOf(response);
         return {
@@ -239,9 +236,12 @@ export class Servers {
   async *stream(server, { path, posted, signal }) {
     const { url } = this.#links[server % this.#links.length];
     const response = await this.#fetch(url + path, posted, signal);
+    if (!this.#generations.admits(response.headers)) throw superseded(url);
     if (!response.ok || !response.body) throw await refusalIn(response, url);
     const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
     for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      // A search may learn of a later generation at any time.
+      if (!this.#generations.admits(response.headers)) throw superseded(url);
       yield piece.value;
     }
   }
@@ -257,6 +257,13 @@ export class Servers {
     // An answer from a cache would be verified from the wrong moment.
     return fetch(address, { method: posted ? "POST" : "GET", headers, body: posted, signal, cache: "no-store" });
   }
+}
+
+/** @param {string} url */
+function superseded(url) {
+  return new Unanswered(
+    `${url} is from an earlier generation of the cluster than another server, so its data is out of date`,
+  );
 }
 
 /**

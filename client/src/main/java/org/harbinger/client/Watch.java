@@ -11,8 +11,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Field;
+import org.harbinger.api.GenerationFence;
 import org.harbinger.api.KnownRows;
 import org.harbinger.api.KnownRows.Difference;
 import org.harbinger.api.Projection;
@@ -162,6 +164,11 @@ public final class Watch implements AutoCloseable {
         }
     }
 
+    private static @Nullable ClusterGeneration generationIn(Line.Headers headers) {
+        CharSequence stated = headers.get(ClusterGeneration.HEADER);
+        return stated == null ? null : ClusterGeneration.parse(stated.toString());
+    }
+
     private Counts counts() {
         return known == null ? Counts.NONE : known.counts();
     }
@@ -175,6 +182,7 @@ public final class Watch implements AutoCloseable {
         private long silentAtNanos = lane.nowNanos() + SNAPSHOT_NANOS;
         private OptionalLong leaveAtNanos = OptionalLong.empty();
         private List<Area.Box> snapshotLacked = List.of();
+        private @Nullable ClusterGeneration generation;
         private boolean hasSnapshot;
         private boolean over;
 
@@ -209,7 +217,13 @@ public final class Watch implements AutoCloseable {
         }
 
         @Override
-        public void received(byte[] part) {
+        public void received(Line.Headers headers, byte[] part) {
+            if (!hasSnapshot) {
+                generation = generationIn(headers);
+            }
+            if (isSuperseded()) {
+                return;
+            }
             try {
                 if (!hasSnapshot) {
                     silentAtNanos = lane.nowNanos() + SILENCE_NANOS;
@@ -318,7 +332,10 @@ public final class Watch implements AutoCloseable {
             exchange = () -> {}; // Its connection may carry another request by now.
             if (response.status() == 200) {
                 leave("it ended the stream");
-            } else {
+                return;
+            }
+            generation = generationIn(response.headers());
+            if (!isSuperseded()) {
                 refused(Problem.refusalOf(response.status(), response.body(), response.length()));
             }
         }
@@ -326,6 +343,15 @@ public final class Watch implements AutoCloseable {
         @Override
         public void failed(Throwable cause) {
             leave(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+        }
+
+        /** Leaves the server if so. A search may learn of a later generation at any time, so it is asked for each event. */
+        private boolean isSuperseded() {
+            boolean superseded = !lane.generations().admits(generation);
+            if (superseded) {
+                leave(GenerationFence.SUPERSEDED);
+            }
+            return superseded;
         }
 
         private void refused(Refusal refusal) {

@@ -6,10 +6,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
@@ -36,6 +38,8 @@ class WatchFailoverTest {
             HarbingerClient.to("http://a", "http://b").format(Format.JSON).buildOn(() -> transport);
     private final List<String> heard = new ArrayList<>();
     private final Watch watch = client.watch(QUERY, event -> heard.add(describe(event)));
+
+    private String generation = "c1.2";
 
     private static String describe(WatchEvent event) {
         if (event instanceof WatchEvent.Snapshot snapshot) {
@@ -81,7 +85,7 @@ class WatchFailoverTest {
         Bytes out = new Bytes();
         WatchEncoder.append(out, QUERY, event);
         for (int at = 0; at < out.size(); at++) {
-            stream.received(new byte[] {out.array()[at]});
+            stream.received(Map.of(ClusterGeneration.HEADER, generation)::get, new byte[] {out.array()[at]});
         }
     }
 
@@ -132,6 +136,18 @@ class WatchFailoverTest {
         send(snapshot(List.of(), "d1#1", "d2#1"));
 
         assertThat(heard).endsWith("change [] left [dö\"ck]", "complete");
+    }
+
+    @Test
+    void itTakesNothingFromServersThatARecoveryHasLeftBehind() {
+        transport.stream.failed(new IOException("reset"));
+        transport.runMillis(200);
+        generation = "c1.1";
+
+        send(snapshot(List.of(), "d1#1"));
+
+        assertThat(heard).containsExactly("blind");
+        assertThat(watch.lastTrouble()).contains("earlier generation");
     }
 
     @Test

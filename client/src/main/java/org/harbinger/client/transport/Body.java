@@ -58,7 +58,7 @@ final class Body {
 
     void append(ByteBuf part) throws IOException {
         if (streamed != null) {
-            streamed.received(ByteBufUtil.getBytes(part));
+            streamed.received(headers, ByteBufUtil.getBytes(part));
             return;
         }
         int more = part.readableBytes();

@@ -54,7 +54,7 @@ public interface Line {
 
     /** If the reply is a 200, it hears the body as that arrives. The body of its outcome is then empty. */
     interface StreamListener extends Listener {
-        void received(byte[] part);
+        void received(Headers headers, byte[] part);
     }
 
     /** A request under way. */

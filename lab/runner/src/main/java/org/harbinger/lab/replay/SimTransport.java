@@ -123,7 +123,7 @@ final class SimTransport implements Transport {
         ServerClock clock = life.node().clock();
         long arrivedNanos = clock.monotonicNanos();
         Query query = queryOf(message);
-ClusterGeneration generation = life.node().topology().generation();
+        ClusterGeneration generation = life.node().topology().generation();
         return Futures.attempt(() -> life.node().search(query, appOf(message), on))
                 .handle((answer, failure) ->
                         failure == null ? encode(query, answer, arrivedNanos, clock, generation) : refuse(failure));
@@ -140,7 +140,8 @@ ClusterGeneration generation = life.node().topology().generation();
         return message.headers().getOrDefault("x-api-key", ApiKey.ANONYMOUS);
     }
 
-    private Line.Response encode(Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
+    private Line.Response encode(
+            Query query, Answer found, long arrivedNanos, ServerClock clock, ClusterGeneration generation) {
         Answer answer = withRows ? found : AsSent.emptied(found);
         AnswerEncoder encoder = new AnswerEncoder(Format.BINARY, query, answer, arrivedNanos);
         encoder.nextPiece(scratch, Integer.MAX_VALUE);

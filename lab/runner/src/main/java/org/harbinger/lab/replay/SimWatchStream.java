@@ -2,7 +2,9 @@ package org.harbinger.lab.replay;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Query;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.transport.Line;
@@ -17,6 +19,7 @@ final class SimWatchStream {
 
     private final Loop clientLoop;
     private final Line.StreamListener listener;
+    private Map<String, String> headers = Map.of();
     private boolean over;
 
     SimWatchStream(Loop clientLoop, Line.StreamListener listener) {
@@ -27,6 +30,9 @@ final class SimWatchStream {
     /** The result fails if the server dies. Cancelling it hangs up, as the client does after an {@code end} event. */
     CompletableFuture<Line.Response> open(SimServer server, Query query, String app) {
         CompletableFuture<Line.Response> connection = server.call(LONGER_THAN_ANY_RUN, (life, on) -> {
+            headers = Map.of(
+                    ClusterGeneration.HEADER,
+                    life.node().topology().generation().toString());
             // Sending is a task of its own, so that a pause can fall between making an event and sending it.
             Cancellable watch = life.node().watch(query, app, on, event -> on.execute(() -> send(query, event)));
             CompletableFuture<Line.Response> hungUp = new CompletableFuture<>();
@@ -42,7 +48,7 @@ final class SimWatchStream {
         WatchEncoder.append(out, query, event);
         clientLoop.execute(() -> {
             if (!over) {
-                listener.received(Arrays.copyOf(out.array(), out.size()));
+                listener.received(headers::get, Arrays.copyOf(out.array(), out.size()));
             }
         });
     }

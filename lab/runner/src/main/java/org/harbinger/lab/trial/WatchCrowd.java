@@ -47,7 +47,7 @@ final class WatchCrowd implements AutoCloseable {
                 overNanos,
                 (query, line, _) -> line.send(message(WatchEncoder.target(query), query), new Line.StreamListener() {
                     @Override
-                    public void received(byte[] part) {
+                    public void received(Line.Headers headers, byte[] part) {
                         bytes.add(part.length);
                     }
 
