@@ -10,6 +10,12 @@ public interface Content {
     /** Making, compressing and writing this much holds a loop for well under a millisecond. */
     int PIECE_BYTES = 96 << 10;
 
+    /** No bytes at all. It has no state, so any number of replies may share it. */
+    Content NONE = of(new byte[0]);
+
+    /**
+     * The piece is only lent. Send or copy it, and release it, before any content on this loop makes another.
+     */
     ByteBuf nextPiece(ByteBufAllocator allocator);
 
     /** Whether the piece just made was the last. */
@@ -19,6 +25,12 @@ public interface Content {
      * suspend brings it forward, so ask again before each decision. */
     default OptionalLong expiresNanos() {
         return OptionalLong.empty();
+    }
+
+    /** Whether the piece just made is the last, and may no longer be sent. */
+    default boolean hasExpired() {
+        OptionalLong expires = isDone() ? expiresNanos() : OptionalLong.empty();
+        return expires.isPresent() && expires.getAsLong() - System.nanoTime() <= 0;
     }
 
     /** The most memory that it holds until it has been sent, a piece included. */

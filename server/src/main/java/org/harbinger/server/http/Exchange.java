@@ -5,10 +5,8 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.util.Arrays;
 import java.util.Objects;
 import org.harbinger.api.Refusal;
-import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.wire.Parameters;
 import org.harbinger.wire.Url;
@@ -21,54 +19,28 @@ import org.jspecify.annotations.Nullable;
  * that caller until it is {@linkplain #finish finished} and its handler has returned.
  */
 abstract class Exchange {
-    /** The objects of a request, its stream and its reply. */
-    private static final int OWN_BYTES = 2 << 10;
-
-    /** A health check or a reply of up to this much goes on even if the budget has no room for it. */
-    private static final int LITTLE_BYTES = 5 << 10;
-
-    /** A handler takes about this many times a body's size to parse it and carry it out. */
-    private static final int WORK_PER_BODY_BYTE = 6;
-
-    /** One that takes a larger body works through it in batches. */
-    private static final int MOST_WORK_BYTES = 32 << 20;
-
-    private static final byte[] NO_BODY = {};
-
-    /** While its caller is short of memory, an exchange is cut once its client has done nothing for this long. */
-    private static final long SHORT_TIMEOUT_NANOS = 1_000_000_000;
-
     private final HttpFront front;
     private final HttpLane lane;
     private final Turn turn;
-    private final Footprint footprint;
     private final Receipt receipt;
     /** When its turn came. */
     private final long arrivedNanos = System.nanoTime();
+
+    private final ExchangeMemory memory;
+    private final ClientDeadline deadline;
 
     private @Nullable Route route;
     /** Null unless the request was let in, and has no reply yet. */
     private @Nullable Request request;
 
-    private String account = HttpFront.STRANGER;
-    private ByteBudget.Charge charge;
-    /** How much of the charge the footprint has been told of. */
-    private long toldBytes;
+    /** Null unless the request was let in, and is still being read. */
+    private @Nullable RequestBody body;
     /** Null for a search, which has its own, and for writes, the operator's requests and health checks, which never wait. */
     private FairQueue.@Nullable Job job;
-
-    private byte[] body = NO_BODY;
-    private int bodyBytes;
-
-    private long clientsTurnFromNanos = arrivedNanos;
-    private long progressedNanos = arrivedNanos;
-    /** Whether its caller has run short of memory since then. */
-    private boolean lacking;
 
     /** Null unless the reply is a stream. */
     private @Nullable StreamContent stream;
 
-    private boolean awaitingStream;
     private boolean headOnly;
     private boolean handling;
     private boolean replied;
@@ -79,9 +51,8 @@ abstract class Exchange {
         this.front = front;
         this.lane = lane;
         this.turn = turn;
-        this.footprint = footprint;
-        this.charge = lane.queue().budget().open(account, ByteBudget.Share.STRANGER);
-        turn.progressed(arrivedNanos);
+        this.memory = new ExchangeMemory(this, lane, footprint);
+        this.deadline = new ClientDeadline(turn, arrivedNanos);
         lane.opened(this);
     }
 
@@ -95,7 +66,7 @@ abstract class Exchange {
     abstract void cut();
 
     /** The request is being refused, because its caller's line is overloaded. */
-    void turnedAway(Route asked, String caller) {}
+    void turnedAway(Overload cause) {}
 
     /** Gives the refusal of a request that is not let in. */
     final @Nullable Reply open(HttpMethod method, String target, HttpHeaders headers, long declaredBytes) {
@@ -112,26 +83,26 @@ abstract class Exchange {
                 return Cors.replyToOtherMethod(method, match);
             }
             String caller = front.guard().check(route.access(), headers);
-            chargeTo(caller, route.access());
+            memory.chargeTo(caller, route.access());
             if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
-                turnedAway(route, caller);
+                turnedAway(new Overload(route, caller));
                 return Reply.failure(Refusal.overloaded());
             }
-            if (!headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream().allMatch("identity"::equalsIgnoreCase)) {
+            if (headers.contains(HttpHeaderNames.CONTENT_ENCODING)
+                    && !headers.getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
+                            .allMatch("identity"::equalsIgnoreCase)) {
                 return Reply.problem(
                         HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE, "send the body uncompressed", "Content-Encoding");
             }
             // It may refuse, which must come before a write and not after.
             var _ = Compressed.isAccepted(headers);
-            requireBodyFits(route, declaredBytes);
-            holdHead(route, OWN_BYTES + Heads.heapBytes(target, headers));
+            memory.holdHead(route, Heads.heapBytes(target, headers));
             // Links to pages may carry anything.
             boolean heeded =
                     route.access() != Route.Access.ANYONE || !route.parameters().isEmpty();
             Parameters parameters = (heeded ? url : new Url(url.path(), "")).parameters();
             parameters.allowOnly(route.parameters());
-            // Of several bodies that do not fit together, the first then goes through.
-            makeRoom((int) Math.max(0, declaredBytes));
+            body = new RequestBody(route, declaredBytes, memory);
             request = new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), receipt);
             return null;
         } catch (RuntimeException e) {
@@ -139,60 +110,12 @@ abstract class Exchange {
         }
     }
 
-    private void chargeTo(String caller, Route.Access access) {
-        if (access != Route.Access.ANYONE) {
-            ByteBudget.Share share = access.isOperatorOnly() ? ByteBudget.Share.OPERATOR : ByteBudget.Share.SMALL;
-            account = caller;
-            charge = charge.movedTo(caller, share);
-            footprint.usedBy(caller, access.isOperatorOnly() ? share : ByteBudget.Share.CONNECTION);
-        }
-    }
-
-    private void holdHead(Route taken, long headBytes) {
-        if (taken.isHealthCheck() && headBytes <= LITTLE_BYTES) {
-            if (!charge.add(headBytes)) {
-                lane.leftUncharged(this);
-            }
-        } else {
-            require(headBytes);
-        }
-    }
-
-    private void makeRoom(int bytes) {
-        if (bytes > body.length) {
-            require(withWork(bytes) - withWork(body.length));
-            body = Arrays.copyOf(body, bytes);
-        }
-    }
-
-    private static long withWork(long bodyBytes) {
-        return bodyBytes + Math.min(WORK_PER_BODY_BYTE * bodyBytes, MOST_WORK_BYTES);
-    }
-
-    /** Charges for more, or refuses the request. */
-    private void require(long bytes) {
-        if (charge.add(bytes)) {
-            return;
-        }
-        throw isOperators() && charge.bytes() + bytes > charge.mostBytes()
-                ? new Refusal(
-                        Refusal.Code.TOO_LARGE, "body", "body is too large for this server's heap; send it in parts")
-                : Refusal.overloaded();
-    }
-
     /** Takes a part of the body, or drops it if the request has been refused. */
     final void read(ByteBuf part) {
-        int length = part.readableBytes();
-        if (route != null && request != null && length > 0) {
+        if (body != null && part.isReadable()) {
             try {
                 progressed();
-                int needed = bodyBytes + length;
-                requireBodyFits(route, needed);
-                if (needed > body.length) {
-                    makeRoom((int) Math.min(2L * needed, route.maxBodyBytes()));
-                }
-                part.getBytes(part.readerIndex(), body, bodyBytes, length);
-                bodyBytes = needed;
+                body.add(part);
             } catch (Refusal refusal) {
                 reply(Reply.failure(refusal));
             }
@@ -203,21 +126,21 @@ abstract class Exchange {
     final void dispatch() {
         Route taken = route;
         Request whole = request;
-        if (taken == null || whole == null) {
+        if (taken == null || whole == null || body == null) {
             return;
         }
-        whole.append(bodyBytes == body.length ? body : Arrays.copyOf(body, bodyBytes));
-        body = NO_BODY;
+        whole.append(body.whole());
+        body = null;
         handling = true;
         turn.handlingBegan();
         if (taken.handler() instanceof Route.OnLoop
-                || isOperators()
+                || taken.access().isOperatorOnly()
                 || !taken.method().equals(HttpMethod.GET)) {
             front.dispatcher().serve(taken, whole, this::handled);
             return;
         }
         Runnable refuse = () -> handled(Reply.failure(Refusal.overloaded()));
-        job = lane.queue().admit(account, false);
+        job = lane.queue().admit(taken.access() == Route.Access.ANYONE ? HttpFront.STRANGER : whole.caller(), false);
         if (job == null) {
             refuse.run();
         } else {
@@ -258,7 +181,7 @@ abstract class Exchange {
         handling = false;
         turn.handlingEnded();
         if (finished) {
-            charge.close();
+            memory.release();
         }
         reply(reply);
     }
@@ -273,51 +196,23 @@ abstract class Exchange {
         }
         stream = made.content() instanceof StreamContent endless ? endless : null;
         replied = true;
-        body = NO_BODY;
+        body = null;
         request = null;
-        progressed();
-        clientsTurnFromNanos = progressedNanos;
+        deadline.restart(System.nanoTime());
         try {
-            Reply reply = hold(made);
+            Reply reply = memory.hold(made);
             if (route != null && route.access() == Route.Access.APP) {
                 Cors.allowAnyOrigin(reply);
             }
-            transmit(
-                    reply.status(),
-                    reply.headers(),
-                    headOnly && stream != null ? Content.of(NO_BODY) : reply.content());
+            transmit(reply.status(), reply.headers(), headOnly && stream != null ? Content.NONE : reply.content());
         } catch (RuntimeException e) {
             broke(e);
         }
     }
 
-    /** Charges for a reply in place of its request, and gives it, or else a refusal if there is no room for it. */
-    private Reply hold(Reply reply) {
-        long bytes = OWN_BYTES + reply.content().heapBytes();
-        toldBytes = bytes;
-        Reply held = reply;
-        if (!charge.add(bytes - charge.bytes())) {
-            if (bytes > LITTLE_BYTES && isOperators() && !account.equals(HttpFront.STRANGER)) {
-                // It may tell of a write that has been made.
-                charge.force(bytes - charge.bytes());
-            } else {
-                held = bytes > LITTLE_BYTES ? Reply.failure(Refusal.overloaded()) : reply;
-                toldBytes = LITTLE_BYTES;
-                lane.leftUncharged(this);
-            }
-        }
-        footprint.exchangeGrew(toldBytes);
-        return held;
-    }
-
-    private boolean isOperators() {
-        return route != null && route.access().isOperatorOnly();
-    }
-
     /** The client has sent more of the request, or taken more of the reply. */
     final void progressed() {
-        progressedNanos = System.nanoTime();
-        lacking = false;
+        deadline.progressed(System.nanoTime());
     }
 
     /**
@@ -328,34 +223,24 @@ abstract class Exchange {
         if (stream == null) {
             return false;
         }
-        restartClientsTurn();
-        awaitingStream = !stream.hasPiece();
-        if (awaitingStream) {
-            stream.onPiece(() -> {
-                awaitingStream = false;
-                restartClientsTurn();
-                try {
-                    then.run();
-                } catch (RuntimeException e) {
-                    broke(e);
-                }
-            });
+        deadline.restart(System.nanoTime());
+        if (stream.hasPiece()) {
+            return false;
         }
-        return awaitingStream;
-    }
-
-    private void restartClientsTurn() {
-        progressed();
-        clientsTurnFromNanos = progressedNanos;
-        turn.progressed(progressedNanos);
+        deadline.pause();
+        stream.onPiece(() -> {
+            deadline.restart(System.nanoTime());
+            try {
+                then.run();
+            } catch (RuntimeException e) {
+                broke(e);
+            }
+        });
+        return true;
     }
 
     final boolean isOverdue(long nowNanos) {
-        lacking |= charge.callerRanShort() && !isOperators();
-        return !handling
-                && !awaitingStream
-                && (nowNanos - clientsTurnFromNanos >= ConnectionLimiter.CLIENT_TIMEOUT_NANOS
-                        || (lacking && nowNanos - progressedNanos >= SHORT_TIMEOUT_NANOS));
+        return deadline.isOverdue(nowNanos, memory.callerRanShort()) && !handling;
     }
 
     /** The socket has taken the whole reply. */
@@ -371,14 +256,14 @@ abstract class Exchange {
             return;
         }
         finished = true;
-        body = NO_BODY;
+        body = null;
         lane.finished(this);
-        footprint.exchangeGrew(-toldBytes);
+        memory.leaveConnection();
         if (job != null) {
             job.close();
         }
         if (!handling) {
-            charge.close();
+            memory.release();
         }
         if (stream != null) {
             stream.close();
@@ -387,13 +272,6 @@ abstract class Exchange {
         request = null;
         if (left != null) {
             left.abandon();
-        }
-    }
-
-    private static void requireBodyFits(Route route, long bytes) {
-        if (bytes > route.maxBodyBytes()) {
-            throw new Refusal(
-                    Refusal.Code.TOO_LARGE, "body", "body must be at most " + route.maxBodyBytes() + " bytes here");
         }
     }
 }

@@ -186,7 +186,7 @@ final class Http2Replies {
             if (!isWanted()) {
                 return;
             }
-            ByteBuf piece = content.nextPiece(context.alloc());
+            ByteBuf piece = copyOfNextPiece();
             pieceBytes = piece.readableBytes();
             boolean last = content.isDone();
             boolean mayExpire = last && content.expiresNanos().isPresent();
@@ -229,6 +229,15 @@ final class Http2Replies {
                     });
             if (mayExpire && expiresNanos() - System.nanoTime() < URGENT_NANOS) {
                 context.channel().flush();
+            }
+        }
+
+        private ByteBuf copyOfNextPiece() {
+            ByteBuf lent = content.nextPiece(context.alloc());
+            try {
+                return context.alloc().directBuffer(lent.readableBytes()).writeBytes(lent);
+            } finally {
+                lent.release();
             }
         }
 

@@ -26,6 +26,8 @@ final class HttpLane {
 
     private final Loop loop;
     private final FairQueue queue;
+    private final HeadCache heads = new HeadCache();
+    private final Http1Encoder encoder = new Http1Encoder();
     private final Set<Exchange> exchanges = new LinkedHashSet<>();
     private final LinkedHashSet<Exchange> uncharged = new LinkedHashSet<>();
     private final LinkedHashSet<Blocked> blocked = new LinkedHashSet<>();
@@ -50,6 +52,14 @@ final class HttpLane {
 
     FairQueue queue() {
         return queue;
+    }
+
+    HeadCache heads() {
+        return heads;
+    }
+
+    Http1Encoder encoder() {
+        return encoder;
     }
 
     void opened(Exchange exchange) {

@@ -32,8 +32,8 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
 
     private record Encoded(Problem problem, byte[] body) {}
 
-    /** In an overload most replies are the same refusal. */
-    private static volatile @Nullable Encoded lastProblem;
+    /** The last problem of each status. In an overload most replies are the same few refusals. */
+    private static final Map<HttpResponseStatus, Encoded> LAST_PROBLEMS = new ConcurrentHashMap<>();
 
     public static Reply of(HttpResponseStatus status, String mediaType, Content content) {
         Reply reply = bare(status, content);
@@ -59,10 +59,10 @@ public record Reply(HttpResponseStatus status, HttpHeaders headers, Content cont
     static Reply problem(HttpResponseStatus status, String detail, @Nullable String parameter) {
         Problem problem = new Problem(
                 Problem.typeOf(status.code(), parameter), status.reasonPhrase(), status.code(), detail, parameter);
-        Encoded encoded = lastProblem;
+        Encoded encoded = LAST_PROBLEMS.get(status);
         if (encoded == null || !encoded.problem.equals(problem)) {
             encoded = new Encoded(problem, Json.lines(List.of(problem)));
-            lastProblem = encoded;
+            LAST_PROBLEMS.put(status, encoded);
         }
         Reply reply = of(status, Problem.MEDIA_TYPE, Content.of(encoded.body));
         return switch (status.code()) {

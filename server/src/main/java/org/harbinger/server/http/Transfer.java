@@ -1,22 +1,15 @@
 package org.harbinger.server.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.DefaultHttpContent;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
-import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import java.util.concurrent.TimeUnit;
 import org.harbinger.runtime.Cancellable;
 import org.jspecify.annotations.Nullable;
@@ -37,51 +30,71 @@ final class Transfer implements HttpLane.Blocked {
     private static final long EXPIRY_CHECK_NANOS = 20_000_000;
 
     private final ChannelHandlerContext context;
+    private final SocketWriter writer;
     private final Exchange exchange;
     private final HttpLane lane;
     private final Content content;
     private final Runnable whenSent;
+    private boolean chunked;
+    private boolean headOnly;
     private long blockedNanos;
     private @Nullable Cancellable expiry;
 
     /** {@code whenSent} runs once the socket has taken everything; never, if the connection breaks. */
-    Transfer(ChannelHandlerContext context, HttpLane lane, Exchange exchange, Content content, Runnable whenSent) {
+    Transfer(
+            ChannelHandlerContext context,
+            SocketWriter writer,
+            HttpLane lane,
+            Exchange exchange,
+            Content content,
+            Runnable whenSent) {
         this.exchange = exchange;
         this.context = context;
+        this.writer = writer;
         this.lane = lane;
         this.content = content;
         this.whenSent = whenSent;
     }
 
     /** A reply of several pieces to a client that cannot take {@code chunks} is ended by closing the connection. */
-    void start(HttpResponseStatus status, HttpHeaders headers, boolean chunks) {
+    void start(HttpResponseStatus status, HttpHeaders headers, boolean chunks, boolean withoutBody) {
         ByteBuf piece = content.nextPiece(context.alloc());
-        if (content.isDone()) {
-            headers.setInt(HttpHeaderNames.CONTENT_LENGTH, piece.readableBytes());
-            write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, piece, headers, EmptyHttpHeaders.INSTANCE));
-        } else {
-            HttpResponse head =
-                    new DefaultHttpResponse(chunks ? HttpVersion.HTTP_1_1 : HttpVersion.HTTP_1_0, status, headers);
-            HttpUtil.setTransferEncodingChunked(head, chunks);
-            context.write(head);
-            write(new DefaultHttpContent(piece));
+        boolean whole = content.isDone();
+        chunked = chunks && !whole;
+        headOnly = withoutBody;
+        if (chunked) {
+            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        } else if (whole && !status.equals(HttpResponseStatus.NO_CONTENT)) {
+            headers.addInt(HttpHeaderNames.CONTENT_LENGTH, piece.readableBytes());
         }
+        write(lane.encoder().head(chunks || whole, status, headers), piece);
     }
 
     private void writeNext() {
         ByteBuf piece = content.nextPiece(context.alloc());
-        write(content.isDone() ? new DefaultLastHttpContent(piece) : new DefaultHttpContent(piece));
+        write(lane.encoder().noHead(), piece);
     }
 
-    private void write(HttpContent message) {
-        ChannelFuture written =
-                context.writeAndFlush(message, ExpiryGuard.of(context.channel()).promiseFor(content));
+    private ByteBuf[] framed(Http1Encoder encoder, ByteBuf piece) {
+        if (headOnly) {
+            return encoder.plain(Unpooled.EMPTY_BUFFER);
+        }
+        return chunked ? encoder.chunk(piece, content.isDone()) : encoder.plain(piece);
+    }
+
+    private boolean isDone() {
+        return headOnly || content.isDone();
+    }
+
+    private void write(Http1Encoder encoder, ByteBuf piece) {
+        ChannelFuture written = writer.write(content, framed(encoder, piece));
+        piece.release();
         boolean taken = written.isDone();
         if (content.isDone() && (!taken || isSlow())) {
             content.expiresNanos().ifPresent(this::watchExpiry);
         }
         if (written.isSuccess()
-                && !content.isDone()
+                && !isDone()
                 && lane.isCrowded()
                 && !exchange.takesTurns()
                 && !(content instanceof StreamContent)) {
@@ -119,7 +132,7 @@ final class Transfer implements HttpLane.Blocked {
         exchange.progressed();
         if (!written) {
             cut();
-        } else if (content.isDone()) {
+        } else if (isDone()) {
             whenSent.run();
         } else if (exchange.takesTurns()) {
             exchange.inTurn(this::writeNext);

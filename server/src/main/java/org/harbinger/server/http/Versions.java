@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import java.util.List;
 
@@ -25,9 +24,9 @@ final class Versions extends ByteToMessageDecoder {
         Turn turn = context.channel().attr(ConnectionLimiter.TURN).get();
         Footprint footprint = context.pipeline().get(Footprint.class);
         if (!ByteBufUtil.equals(in, in.readerIndex(), PREFACE, 0, compared)) {
-            Http1Client client = new Http1Client(front, turn, footprint);
+            Http1ServerHandler handler = new Http1ServerHandler(front, turn, footprint);
             context.pipeline()
-                    .addLast(new RepeatedRefusals(client), new HttpServerCodec(Heads.decoderLimits(footprint)), client)
+                    .addLast(new Http1Decoder(handler, footprint), handler)
                     .remove(this);
         } else if (compared == PREFACE.readableBytes() && !moving) {
             moving = true;

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One HTTP/1.1 connection of an app whose line is overloaded. A request that is parsed shows at the guard. */
 @Timeout(60)
-class RepeatedRefusalsTest implements Route.OnLoop {
+class HeadCacheTest implements Route.OnLoop {
     private static final Pattern LENGTH = Pattern.compile("content-length: (\\d+)");
 
     private final Set<String> overloaded = ConcurrentHashMap.newKeySet();
@@ -111,6 +111,46 @@ class RepeatedRefusalsTest implements Route.OnLoop {
         ask(search("more", "flood") + "GET /search?q=mine HTTP/1.1\r\nx-api-key: quiet\r\nx-note: ");
 
         assertThat(ask(search("note", "flood"))).endsWith("mine");
+    }
+
+    @Test
+    void requestsThatShareAHeadKeepTheirOwnQueries() throws IOException {
+        for (String words : List.of("one", "two", "a?b", "x".repeat(1_900), "x".repeat(3_000), "three")) {
+            assertThat(ask(search(words, "quiet"))).startsWith("HTTP/1.1 200").endsWith("\n" + words);
+        }
+    }
+
+    @Test
+    void moreAppsThanTheCacheHoldsAreNeverTakenForEachOther() throws IOException {
+        for (int app = 0; app < 1_000; app += 2) {
+            overloaded.add("app" + app);
+        }
+        for (int request = 0; request < 3_000; request++) {
+            int app = request % 1_000;
+            assertThat(ask(search("q", "app" + app))).startsWith(app % 2 == 0 ? "HTTP/1.1 429" : "HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void aRepeatThatAsksToCloseIsClosed() throws IOException {
+        for (int i = 0; i < 3; i++) {
+            socket.close();
+            socket = new Socket(socket.getInetAddress(), socket.getPort());
+            ask(search("first", "flood"));
+
+            assertThat(ask(search("last", "flood\r\nConnection: close"))).contains("429", "connection: close");
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aHeadThatAnnouncesABodyIsNotKept() throws IOException {
+        String body = search("body", "quiet");
+        for (int i = 0; i < 3; i++) {
+            assertThat(ask(search("head", "flood\r\nContent-Length: " + body.length())))
+                    .startsWith("HTTP/1.1 429");
+            assertThat(ask(body + search("next", "quiet"))).endsWith("next");
+        }
     }
 
     @Override

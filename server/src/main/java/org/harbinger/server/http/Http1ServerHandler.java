@@ -1,13 +1,15 @@
 package org.harbinger.server.http;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -27,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * One client's HTTP/1 connection, on its loop. It serves one request at a time. A refused request's body is read and
  * dropped, so that the refusal is not lost in a reset.
  */
-final class Http1Client extends ChannelInboundHandlerAdapter {
+final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
     private static final long LINGER_NANOS = 5_000_000_000L;
+    private static final int MOST_PIPELINED_REQUESTS = 128;
 
     private record Early(HttpObject part, Receipt receipt) {}
 
@@ -40,14 +43,20 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     private final Backlog backlog = new Backlog();
 
+    @SuppressWarnings("NullAway.Init") // Set as the handler is added.
+    private ChannelHandlerContext context;
+
+    @SuppressWarnings("NullAway.Init")
+    private SocketWriter writer;
+
     private HttpLane lane;
     private boolean moving;
     private @Nullable Current current;
     private @Nullable Transfer transfer;
-    private long requests;
-    private RepeatedRefusals.@Nullable Overload lastOverload;
+    /** The requests that have been decoded, and whose replies have yet to begin. */
+    private int unanswered;
 
-    Http1Client(HttpFront front, Turn turn, Footprint footprint) {
+    Http1ServerHandler(HttpFront front, Turn turn, Footprint footprint) {
         this.footprint = footprint;
         this.front = front;
         this.lane = front.reserve();
@@ -56,6 +65,8 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+        this.context = context;
+        this.writer = new SocketWriter(context);
         context.channel().closeFuture().addListener(_ -> {
             if (current != null) {
                 current.finish();
@@ -65,11 +76,12 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        if (!(message instanceof HttpObject part)) {
+        if (!(message instanceof HttpObject part)
+                || (part instanceof HttpRequest && ++unanswered > MOST_PIPELINED_REQUESTS)) {
             ReferenceCountUtil.release(message);
             context.close();
         } else if (early.isEmpty() && wantsInput()) {
-            take(context, part, backlog.receipt());
+            take(part, backlog.receipt());
         } else {
             early.add(new Early(part, backlog.receipt()));
             backlog.stopReading(context.channel());
@@ -87,26 +99,33 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         return current == null && early.isEmpty() && !moving && !front.isDraining();
     }
 
-    /** How many requests have been begun. */
-    long requests() {
-        return requests;
+    HttpLane lane() {
+        return lane;
     }
 
-    /** Null unless the last request that was begun was refused for an overload. */
-    RepeatedRefusals.@Nullable Overload lastOverload() {
-        return lastOverload;
+    /** Takes a whole GET request whose head the loop has seen before. Call it only {@link #isBetweenRequests}. */
+    void takeKnown(HeadCache.Entry head, String target) {
+        if (head.overload != null && refusesAgain(head.overload)) {
+            return;
+        }
+        channelRead(context, new HeadCache.Head(head, target));
+        channelRead(context, LastHttpContent.EMPTY_LAST_CONTENT);
     }
 
-    /** Whether a request like that one is refused now too. If so it is counted, and the caller sends the refusal. */
-    boolean refusesAgain(RepeatedRefusals.Overload overload) {
+    /**
+     * Sends a ready-made refusal, with no exchange, if the overload goes on. In a flood, answers get only the time that
+     * refusals leave.
+     */
+    private boolean refusesAgain(Overload overload) {
         lane.queue().catchUp();
-        if (!((Route.OnLoop) overload.route().handler()).turnsAway(overload.caller(), lane.loop())) {
+        if (!writer.isIdle() || !overload.goesOn(lane.loop())) {
             return false;
         }
         forgetLastReply();
         footprint.caughtUp();
         turn.progressed(System.nanoTime());
         front.observer().served(overload.route(), HttpResponseStatus.TOO_MANY_REQUESTS.code(), 0);
+        writer.write(Content.NONE, lane.encoder().overloadRefusal());
         return true;
     }
 
@@ -122,7 +141,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         return !moving && (current == null || !current.fullyRead);
     }
 
-    private void take(ChannelHandlerContext context, HttpObject part, Receipt receipt) {
+    private void take(HttpObject part, Receipt receipt) {
         if (!context.channel().isOpen()) {
             // The decoder gives what it has left after a close, and nothing would finish an exchange begun then.
             ReferenceCountUtil.release(part);
@@ -131,15 +150,13 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
             early.addFirst(new Early(part, receipt));
             backlog.stopReading(context.channel());
-            moveToQueryLoop(context);
+            moveToQueryLoop();
             return;
         }
         try {
             if (part instanceof HttpRequest head) {
                 forgetLastReply();
-                requests++;
-                lastOverload = null;
-                current = new Current(context, head, receipt);
+                current = new Current(head, receipt);
                 current.begin(head);
             }
             if (current != null && part.decoderResult().isFailure()) {
@@ -152,19 +169,19 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void moveToQueryLoop(ChannelHandlerContext context) {
+    private void moveToQueryLoop() {
         moving = true;
         front.leaveReserve(context.channel(), arrivedAt -> {
             lane = arrivedAt;
             moving = false;
-            takeEarly(context);
+            takeEarly();
         });
     }
 
-    private void takeEarly(ChannelHandlerContext context) {
+    private void takeEarly() {
         while (!early.isEmpty() && wantsInput()) {
             Early next = early.remove();
-            take(context, next.part, next.receipt);
+            take(next.part, next.receipt);
         }
         if (early.isEmpty()) {
             backlog.resumeReading(context.channel());
@@ -192,8 +209,9 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
     /** One request and its reply. It ends when the first is fully read and the second fully sent, in either order. */
     private final class Current extends Exchange {
-        private final ChannelHandlerContext context;
         private final boolean http11;
+        private final boolean headOnly;
+        private final HeadCache.@Nullable Entry cached;
         private boolean keepAlive;
         /** Whether the client may still be sending bytes that will never be parsed. */
         private boolean abandoned;
@@ -202,10 +220,11 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
         private boolean fullySent;
         private boolean ended;
 
-        Current(ChannelHandlerContext context, HttpRequest head, Receipt receipt) {
+        Current(HttpRequest head, Receipt receipt) {
             super(front, lane, turn, footprint, receipt);
-            this.context = context;
             this.http11 = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
+            this.headOnly = head.method().equals(HttpMethod.HEAD);
+            this.cached = head instanceof HeadCache.Head known ? known.entry : null;
             this.keepAlive = HttpUtil.isKeepAlive(head) && http11;
         }
 
@@ -228,7 +247,9 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
                 }
                 reply(refusal);
             } else if (waitsToSend) {
-                context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+                Http1Encoder interim =
+                        lane.encoder().head(true, HttpResponseStatus.CONTINUE, EmptyHttpHeaders.INSTANCE);
+                writer.write(Content.NONE, interim.plain(Unpooled.EMPTY_BUFFER));
             }
         }
 
@@ -264,22 +285,25 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
 
         @Override
         void transmit(HttpResponseStatus status, HttpHeaders headers, Content content) {
+            unanswered--;
             keepAlive &= !front.isDraining();
             if (!keepAlive) {
                 headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
             }
-            transfer = new Transfer(context, lane, this, content, () -> {
+            transfer = new Transfer(context, writer, lane, this, content, () -> {
                 sent(status);
                 fullySent = true;
                 forgetTransferUnlessItMayExpire();
                 endIfDone();
             });
-            transfer.start(status, headers, http11);
+            transfer.start(status, headers, http11, headOnly);
         }
 
         @Override
-        void turnedAway(Route asked, String caller) {
-            lastOverload = new RepeatedRefusals.Overload(asked, caller);
+        void turnedAway(Overload cause) {
+            if (cached != null && keepAlive) {
+                cached.overload = cause;
+            }
         }
 
         @Override
@@ -316,7 +340,7 @@ final class Http1Client extends ChannelInboundHandlerAdapter {
             }
             current = null;
             if (!early.isEmpty()) {
-                context.executor().schedule(() -> takeEarly(context), 0, TimeUnit.NANOSECONDS);
+                context.executor().schedule(Http1ServerHandler.this::takeEarly, 0, TimeUnit.NANOSECONDS);
             }
         }
     }

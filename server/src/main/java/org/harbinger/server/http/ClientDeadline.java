@@ -1,0 +1,44 @@
+package org.harbinger.server.http;
+
+/** The time that a client has to send one request, to read its reply, or to read one piece of a stream. */
+final class ClientDeadline {
+    /** While its caller is short of memory, a client is overdue once it has done nothing for this long. */
+    private static final long SHORT_TIMEOUT_NANOS = 1_000_000_000;
+
+    private final Turn turn;
+    private long startedNanos;
+    private long progressedNanos;
+    /** Whether its caller has run short of memory since the client last made progress. */
+    private boolean shortOfMemory;
+
+    private boolean paused;
+
+    ClientDeadline(Turn turn, long nowNanos) {
+        this.turn = turn;
+        restart(nowNanos);
+    }
+
+    /** It is the server's turn, until {@link #restart}. */
+    void pause() {
+        paused = true;
+    }
+
+    void restart(long nowNanos) {
+        paused = false;
+        startedNanos = nowNanos;
+        progressed(nowNanos);
+        turn.progressed(nowNanos);
+    }
+
+    void progressed(long nowNanos) {
+        progressedNanos = nowNanos;
+        shortOfMemory = false;
+    }
+
+    boolean isOverdue(long nowNanos, boolean callerRanShort) {
+        shortOfMemory |= callerRanShort;
+        return !paused
+                && (nowNanos - startedNanos >= ConnectionLimiter.CLIENT_TIMEOUT_NANOS
+                        || (shortOfMemory && nowNanos - progressedNanos >= SHORT_TIMEOUT_NANOS));
+    }
+}
