@@ -71,7 +71,7 @@ public final class FairQueue {
     private static final long CALM_NANOS = 750_000_000;
 
     private static final long NETWORK_CALM_NANOS = 4_000_000_000L;
-    /** A step that gives way joins its line after this long all the same. */
+    /** A step that gives way takes its place in line as if it had come this much later. */
     private static final long GIVING_WAY_NANOS = 20_000_000;
 
     private static final long PACE_PERIOD_NANOS = 100_000_000;
@@ -102,6 +102,41 @@ public final class FairQueue {
     }
 
     private record Queued(Job job, Step step, long sinceNanos) {}
+
+    /** One line's steps, in the order in which they will run. */
+    private static final class Steps {
+        private final Deque<Queued> urgent = new ArrayDeque<>();
+        private final Deque<Queued> givingWay = new ArrayDeque<>();
+
+        void add(Queued step) {
+            (step.job.givesWay ? givingWay : urgent).add(step);
+        }
+
+        Queued getFirst() {
+            return next().getFirst();
+        }
+
+        Queued remove() {
+            return next().remove();
+        }
+
+        int size() {
+            return urgent.size() + givingWay.size();
+        }
+
+        boolean isEmpty() {
+            return urgent.isEmpty() && givingWay.isEmpty();
+        }
+
+        private Deque<Queued> next() {
+            if (urgent.isEmpty() || givingWay.isEmpty()) {
+                return urgent.isEmpty() ? givingWay : urgent;
+            }
+            return urgent.getFirst().sinceNanos - givingWay.getFirst().sinceNanos > GIVING_WAY_NANOS
+                    ? givingWay
+                    : urgent;
+        }
+    }
 
     private final Loop loop;
     private final Clock clock;
@@ -241,9 +276,7 @@ public final class FairQueue {
     }
 
     private final class Line {
-        private final Deque<Queued> steps = new ArrayDeque<>();
-        /** The steps that give way. There are none unless {@link #steps} has some. */
-        private final Deque<Queued> behind = new ArrayDeque<>();
+        private final Steps steps = new Steps();
 
         private long usedNanos;
         private int jobs;
@@ -286,10 +319,6 @@ public final class FairQueue {
         }
 
         void add(Queued step) {
-            if (step.job.givesWay && !steps.isEmpty()) {
-                behind.add(step);
-                return;
-            }
             if (steps.isEmpty()) {
                 // Time spent idle earns nothing.
                 usedNanos = Math.max(usedNanos, leastUsedNanos);
@@ -311,7 +340,7 @@ public final class FairQueue {
                 pacedFromNanos = nowNanos;
             }
             stepsInPeriod++;
-            Queued next = remove(nowNanos);
+            Queued next = remove();
             next.job.begun = true;
             inStep = true;
             try {
@@ -369,16 +398,12 @@ public final class FairQueue {
                     return;
                 }
                 first.close();
-                remove(nowNanos).step.drop();
+                remove().step.drop();
             }
         }
 
-        private Queued remove(long nowNanos) {
+        private Queued remove() {
             Queued first = steps.remove();
-            while (!behind.isEmpty()
-                    && (steps.isEmpty() || nowNanos - behind.getFirst().sinceNanos > GIVING_WAY_NANOS)) {
-                steps.add(behind.remove());
-            }
             if (steps.isEmpty()) {
                 waiting.remove(this);
                 longest = 0;
@@ -427,7 +452,7 @@ public final class FairQueue {
             }
         }
 
-        /** Whether the later steps of a job that has begun let others of their line go first, for a short while. */
+        /** Whether the steps that it queues from now on let others of their line go first, for a short while. */
         public void setGivesWay(boolean givesWay) {
             this.givesWay = givesWay;
         }

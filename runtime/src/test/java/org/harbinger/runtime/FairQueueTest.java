@@ -36,6 +36,7 @@ class FairQueueTest implements Loop, Clock {
         final boolean large;
         long costNanos;
         boolean begunElsewhere;
+        boolean givesWay;
         long gapNanos;
         long nextNanos = nowNanos;
         int served;
@@ -57,6 +58,7 @@ class FairQueueTest implements Loop, Clock {
                 refused++;
                 return;
             }
+            job.setGivesWay(givesWay);
             job.queue(step(() -> end(job, sentNanos, true), () -> end(job, sentNanos, false)));
         }
 
@@ -179,6 +181,16 @@ class FairQueueTest implements Loop, Clock {
         wakeACrowd.run();
         run(1);
         assertThat(ranNanos).hasSize(30).allMatch(nanos -> nanos < 60 * MILLI);
+    }
+
+    @Test
+    void aFloodThatGivesWayIsAnOverloadLikeAnyOther() {
+        App flood = new App("app", false, MILLI / 10, 50_000);
+        flood.givesWay = true;
+        run(4);
+        run(1);
+        assertThat(flood.served).isGreaterThan(9_500);
+        assertThat(flood.longestNanos).isLessThan(25 * MILLI);
     }
 
     @Test

@@ -96,6 +96,12 @@ final class QueryExecution implements FairQueue.Step {
         this.waitIsOver = query.waitMillis() == 0;
         this.deadlineNanos = nowNanos() + query.waitMillis() * 1_000_000L;
         this.dueNanos = deadlineNanos - lateNanos;
+        giveWayUnlessDue();
+    }
+
+    /** While it may still wait, its steps let those of queries that are due now go first. See journal/http-fixed-cost.md. */
+    void giveWayUnlessDue() {
+        job.setGivesWay(waitLeftMillis() > 0);
     }
 
     /** Makes this a watch's query, which does not count as demand. */
