@@ -114,6 +114,13 @@ final class HeadCache {
         return entry;
     }
 
+    /** Does nothing if the entry is not this cache's, as when its request has come from another loop. */
+    void noteOverload(Entry entry, Overload overload) {
+        if (entry.equals(entries[entry.checksum & (SLOTS - 1)])) {
+            entry.overload = overload;
+        }
+    }
+
     /** The loaded request's path and query. */
     String target() {
         int from = START.length - 1;

@@ -302,7 +302,7 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
         @Override
         void turnedAway(Overload cause) {
             if (cached != null && keepAlive) {
-                cached.overload = cause;
+                lane.heads().noteOverload(cached, cause);
             }
         }
 

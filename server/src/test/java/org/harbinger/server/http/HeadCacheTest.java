@@ -132,6 +132,14 @@ class HeadCacheTest implements Route.OnLoop {
     }
 
     @Test
+    void aNewConnectionIsRefusedOnALoopForQueries() throws IOException {
+        socket.close();
+        socket = new Socket(socket.getInetAddress(), socket.getPort());
+
+        assertThat(ask(search("new", "flood"))).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
     void aRepeatThatAsksToCloseIsClosed() throws IOException {
         for (int i = 0; i < 3; i++) {
             socket.close();
@@ -161,6 +169,7 @@ class HeadCacheTest implements Route.OnLoop {
 
     @Override
     public boolean turnsAway(String caller, Loop loop) {
+        assertThat(host.queryLoops()).contains(loop);
         return overloaded.contains(caller);
     }
 
