@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold} and {@link #isBackedUp}.
+ * The one queue in which a loop's costly work waits. Confined to its loop, but for {@link Job#hold}, {@link #isBackedUp} and {@link #backlogNanos}.
  *
  * <p>Each app has a line for its small jobs and one for its large. The line that has used least of the loop's time goes
  * next (Goyal, Vin and Cheng, "Start-time fair queueing", 1996), in short turns between which the loop reads its
@@ -154,6 +154,7 @@ public final class FairQueue {
 
     private long networkFullNanos;
     private volatile long backedUpUntilNanos;
+    private volatile long backlogNanos;
     private boolean turnDue;
     private boolean inStep;
 
@@ -196,6 +197,11 @@ public final class FairQueue {
     /** Whether a recent turn left work that had waited for long, so that other work should give way. Thread-safe. */
     public boolean isBackedUp() {
         return backedUpUntilNanos - clock.monotonicNanos() > 0;
+    }
+
+    /** About how long the steps would take that the last turn left waiting. Thread-safe. */
+    public long backlogNanos() {
+        return backlogNanos;
     }
 
     /** Whether the caller runs inside a step, and so has had its turn. */
@@ -259,7 +265,16 @@ public final class FairQueue {
         if (!waiting.isEmpty() && waiting.getFirst().waitNanos(nowNanos) > BACKED_UP_WAIT_NANOS) {
             backedUpUntilNanos = nowNanos + BACKED_UP_MEMORY_NANOS;
         }
+        publishBacklog();
         return networkFull;
+    }
+
+    private void publishBacklog() {
+        long nanos = 0;
+        for (Line line : waiting) {
+            nanos += (long) (line.steps.size() * line.recentStepNanos);
+        }
+        backlogNanos = nanos;
     }
 
     private boolean isNetworkBound(long nowNanos) {

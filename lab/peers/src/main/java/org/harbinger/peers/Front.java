@@ -1,5 +1,12 @@
 package org.harbinger.peers;
 
+import org.harbinger.runtime.Uplink;
+import org.harbinger.runtime.ByteBudget;
+import org.harbinger.runtime.FairQueue;
+import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.harbinger.api.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,10 +71,18 @@ final class Front implements Callable<Integer> {
         Feed feed = new Feed(readings, finders);
 
         int cores = Runtime.getRuntime().availableProcessors();
-        // Lucene answers on the loop. A database's calls block, so they get threads of their own.
-        Executor callers = engine == Engine.LUCENE ? Runnable::run : Executors.newFixedThreadPool(2 * cores);
-        SearchRoute.Index index =
-                (query, _, loop) -> search(Objects.requireNonNull(finders.get(query.kind())), query, callers, loop);
+        // Lucene answers on the loop, from the same kind of queue as ours. A database's calls block, so they get threads of their own.
+        ByteBudget budget = ByteBudget.ofHeap(Runtime.getRuntime().maxMemory());
+        Map<Loop, FairQueue> byLoop = new ConcurrentHashMap<>();
+        Function<Loop, FairQueue> queues =
+                loop -> byLoop.computeIfAbsent(loop, _ -> new FairQueue(loop, RealHost.CLOCK, Uplink.ENDLESS, budget));
+        Executor callers = Executors.newFixedThreadPool(2 * cores);
+        SearchRoute.Index index = (query, app, loop) -> {
+            Finder finder = Objects.requireNonNull(finders.get(query.kind()));
+            return engine == Engine.LUCENE
+                    ? searchInTurn(finder, query, queues.apply(loop).admit(app, false))
+                    : search(finder, query, callers, loop);
+        };
         List<Route> routes = List.of(
                 new SearchRoute(index, _ -> List.of(), RealHost.CLOCK).route(),
                 Route.onLoop(
@@ -78,7 +93,7 @@ final class Front implements Callable<Integer> {
         Path credentials = folder.resolve("credentials");
         Credentials.create(credentials);
         try (RealHost host = RealHost.start(cores, Credentials.load(credentials, Role.SERVER), folder.resolve("host"));
-                HttpFront front = new HttpFront(host, routes, (_, _) -> "", (_, _, _) -> {})) {
+                HttpFront front = new HttpFront(host, queues, routes, (_, _) -> "", (_, _, _) -> {})) {
             System.out.println("ready http://127.0.0.1:" + front.listen(new HostPort("127.0.0.1", 0), null));
             feed.run(updatesPerSecond);
             Thread.currentThread().join(); // Serves until it is killed.
@@ -105,21 +120,39 @@ final class Front implements Callable<Integer> {
         return finders;
     }
 
+    private static CompletableFuture<Answer> searchInTurn(Finder finder, Query query, FairQueue.@Nullable Job job) {
+        if (job == null) {
+            return CompletableFuture.failedFuture(Refusal.overloaded());
+        }
+        CompletableFuture<Answer> answered = new CompletableFuture<>();
+        job.setGivesWay(query.waitMillis() > 0);
+        job.queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                job.close();
+                try {
+                    answered.complete(finder.search(query));
+                } catch (Exception e) {
+                    answered.completeExceptionally(e);
+                }
+            }
+
+            @Override
+            public void drop() {
+                answered.completeExceptionally(Refusal.overloaded());
+            }
+        });
+        return answered;
+    }
+
     private static CompletableFuture<Answer> search(Finder finder, Query query, Executor callers, Loop loop) {
         CompletableFuture<Answer> answered = new CompletableFuture<>();
-        Executor back = task -> {
-            if (loop.inLoop()) {
-                task.run();
-            } else {
-                loop.execute(task);
-            }
-        };
         callers.execute(() -> {
             try {
                 Answer answer = finder.search(query);
-                back.execute(() -> answered.complete(answer));
+                loop.execute(() -> answered.complete(answer));
             } catch (Exception e) {
-                back.execute(() -> answered.completeExceptionally(e));
+                loop.execute(() -> answered.completeExceptionally(e));
             }
         });
         return answered;

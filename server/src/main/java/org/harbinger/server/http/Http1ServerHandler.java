@@ -81,11 +81,20 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
             ReferenceCountUtil.release(message);
             context.close();
         } else if (early.isEmpty() && wantsInput()) {
-            take(part, backlog.receipt());
+            HttpLane lighter = mayMoveFor(part) ? front.balancer().lighterThan(lane) : null;
+            if (lighter == null) {
+                take(part, backlog.receipt());
+            } else {
+                moveTo(lighter, new Early(part, backlog.receipt()));
+            }
         } else {
             early.add(new Early(part, backlog.receipt()));
             backlog.stopReading(context.channel());
         }
+    }
+
+    private boolean mayMoveFor(HttpObject part) {
+        return part instanceof HttpRequest && isBetweenRequests() && writer.isIdle() && context.channel().isOpen();
     }
 
     @Override
@@ -148,9 +157,7 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
             return;
         }
         if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
-            early.addFirst(new Early(part, receipt));
-            backlog.stopReading(context.channel());
-            moveToQueryLoop();
+            moveTo(front.balancer().nextLane(), new Early(part, receipt));
             return;
         }
         try {
@@ -169,13 +176,26 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void moveToQueryLoop() {
+    private void moveTo(HttpLane to, Early request) {
+        forgetLastReply();
+        early.addFirst(request);
+        backlog.stopReading(context.channel());
         moving = true;
-        front.leaveReserve(context.channel(), arrivedAt -> {
-            lane = arrivedAt;
+        LoopBalancer.move(context.channel(), to, () -> {
+            lane = to;
             moving = false;
             takeEarly();
         });
+    }
+
+    /** The connection may have left this loop by the time that it is the next request's turn. */
+    private void takeEarlyInNextRound() {
+        Runnable take = () -> {
+            if (context.channel().eventLoop().inEventLoop()) {
+                takeEarly();
+            }
+        };
+        lane.eventLoop().schedule(take, 0, TimeUnit.NANOSECONDS);
     }
 
     private void takeEarly() {
@@ -340,7 +360,7 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
             }
             current = null;
             if (!early.isEmpty()) {
-                context.executor().schedule(Http1ServerHandler.this::takeEarly, 0, TimeUnit.NANOSECONDS);
+                takeEarlyInNextRound();
             }
         }
     }

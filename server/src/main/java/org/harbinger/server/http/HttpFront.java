@@ -1,5 +1,7 @@
 package org.harbinger.server.http;
 
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -50,7 +52,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every connection begins on the <em>reserve</em>, a loop of the front's own, and stays there while it brings only the
  * operator's requests, writes among them, and health checks. So those never wait among apps' sockets. At its first other
- * request it moves to one of the loops for queries, as it does at once for HTTP/2.
+ * request it moves to one of the loops for queries, as it does at once for HTTP/2. {@link LoopBalancer} chooses which.
  */
 public final class HttpFront implements AutoCloseable {
     /** An event for a connection's pipeline. */
@@ -84,7 +86,8 @@ public final class HttpFront implements AutoCloseable {
     private final Router router;
     private final Guard guard;
     private final Observer observer;
-    private final Map<Loop, HttpLane> lanes = new HashMap<>();
+    private final List<HttpLane> lanes = new ArrayList<>();
+    private final LoopBalancer balancer = new LoopBalancer(lanes);
     private final EventLoopGroup acceptor = NettyTransport.newEventLoops("http-accept", 1);
     private final EventLoopGroup reserveLoop = NettyTransport.newEventLoops("http-reserve", 1);
     private final HttpLane reserve;
@@ -115,8 +118,12 @@ public final class HttpFront implements AutoCloseable {
         this.handshakes = Executors.newFixedThreadPool(
                 Math.ceilDiv(host.queryLoops().size(), 2),
                 new DefaultThreadFactory("https-handshake", true, RealHost.BEHIND_QUERIES));
-        this.reserve = new HttpLane(queuesOn(host, budget).apply(new NettyLoop(reserveLoop.next(), host::halt)));
-        host.queryLoops().forEach(loop -> lanes.put(loop, new HttpLane(queues.apply(loop))));
+        EventLoop own = reserveLoop.next();
+        this.reserve = new HttpLane(own, queuesOn(host, budget).apply(new NettyLoop(own, host::halt)));
+        for (EventExecutor executor : host.eventLoops()) {
+            EventLoop loop = (EventLoop) executor;
+            lanes.add(new HttpLane(loop, queues.apply(host.loopOf(loop))));
+        }
     }
 
     static Function<Loop, FairQueue> queuesOn(RealHost host, ByteBudget budget) {
@@ -178,21 +185,8 @@ public final class HttpFront implements AutoCloseable {
         }
     }
 
-    /** Stops reading from a connection with no reply under way, moves it, and calls {@code arrived} on its new loop. */
-    void leaveReserve(Channel channel, Consumer<HttpLane> arrived) {
-        EventLoop loop = host.eventLoops().next();
-        // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
-        channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.deregister()
-                .addListener(_ -> loop.register(channel).addListener(registered -> {
-                    if (registered.isSuccess()) {
-                        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-                        arrived.accept(Objects.requireNonNull(lanes.get(host.loopOf(loop))));
-                        if (((DuplexChannel) channel).isInputShutdown()) {
-                            Transfer.drop(channel);
-                        }
-                    }
-                }));
+    LoopBalancer balancer() {
+        return balancer;
     }
 
     /**
@@ -234,13 +228,13 @@ public final class HttpFront implements AutoCloseable {
 
     /** Has every loop cut the exchanges that are overdue at a moment, as each does by itself every so often. */
     void cutOverdue(long nowNanos) {
-        Stream.concat(Stream.of(reserve), lanes.values().stream())
+        Stream.concat(Stream.of(reserve), lanes.stream())
                 .forEach(lane -> lane.loop().execute(() -> lane.cutOverdue(nowNanos)));
     }
 
     /** How far behind the slowest loop is. */
     public long lagNanos() {
-        return lanes.values().stream().mapToLong(HttpLane::lagNanos).max().orElse(0);
+        return lanes.stream().mapToLong(HttpLane::lagNanos).max().orElse(0);
     }
 
     /** Stops listening, and ends each connection with its next reply, so that clients go elsewhere and lose nothing. */

@@ -1,5 +1,6 @@
 package org.harbinger.server.http;
 
+import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.harbinger.runtime.FairQueue;
@@ -24,6 +25,7 @@ final class HttpLane {
         void cut();
     }
 
+    private final EventLoop eventLoop;
     private final Loop loop;
     private final FairQueue queue;
     private final HeadCache heads = new HeadCache();
@@ -35,7 +37,9 @@ final class HttpLane {
     private long tickedNanos = System.nanoTime();
     private volatile long lagNanos;
 
-    HttpLane(FairQueue queue) {
+    /** {@code eventLoop} is the one behind the queue's loop. */
+    HttpLane(EventLoop eventLoop, FairQueue queue) {
+        this.eventLoop = eventLoop;
         this.queue = queue;
         this.loop = queue.loop();
         loop.repeat(SWEEP_PERIOD_NANOS, () -> cutOverdue(System.nanoTime()));
@@ -44,6 +48,10 @@ final class HttpLane {
             lagNanos = Math.max(0, nowNanos - tickedNanos - LAG_PERIOD_NANOS);
             tickedNanos = nowNanos;
         });
+    }
+
+    EventLoop eventLoop() {
+        return eventLoop;
     }
 
     Loop loop() {

@@ -30,7 +30,8 @@ final class Versions extends ByteToMessageDecoder {
                     .remove(this);
         } else if (compared == PREFACE.readableBytes() && !moving) {
             moving = true;
-            front.leaveReserve(context.channel(), lane -> {
+            HttpLane lane = front.balancer().nextLane();
+ LoopBalancer.move(context.channel(), lane, () -> {
                 if (context.channel().isActive()) {
                     context.pipeline()
                             .addLast(Http2ServerHandler.create(front, lane, turn, footprint))
