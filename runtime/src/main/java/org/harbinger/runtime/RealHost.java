@@ -63,7 +63,6 @@ public final class RealHost implements Host, Network, Closeable {
     /** Each of these loops has its own wake-ups, frames and fsyncs at every beat, which cost more than its entries. */
     private static final int CORES_PER_STATE_LOOP = 2;
 
-    private static final long QUERY_REST_NANOS = 1_000_000;
     /** A sensor takes over a hundred milliseconds to answer. */
     private static final long GATEWAY_REST_NANOS = 5_000_000;
     /** Contacts come in bursts that would take every core. Priorities count only with the flags of bin/jvm-flags. */
@@ -108,7 +107,7 @@ public final class RealHost implements Host, Network, Closeable {
         this.state = disk == null
                 ? startLoops("loop", threads, Thread.NORM_PRIORITY, 0)
                 : startLoops("loop", Math.ceilDiv(threads, CORES_PER_STATE_LOOP), BEHIND_QUERIES, 0);
-        this.queries = disk == null ? state : startLoops("query", threads, Thread.NORM_PRIORITY, QUERY_REST_NANOS);
+        this.queries = disk == null ? state : startLoops("query", threads, Thread.NORM_PRIORITY, 0);
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
         this.gateways = disk == null ? state : startLoops("gateway", networkLoops, BEHIND_QUERIES, GATEWAY_REST_NANOS);

@@ -1,12 +1,5 @@
 package org.harbinger.peers;
 
-import org.harbinger.runtime.Uplink;
-import org.harbinger.runtime.ByteBudget;
-import org.harbinger.runtime.FairQueue;
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-import org.harbinger.api.Refusal;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,19 +9,26 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
+import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Credentials;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
+import org.harbinger.runtime.Uplink;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Route;
 import org.harbinger.server.routes.SearchRoute;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,7 +71,8 @@ final class Front implements Callable<Integer> {
         Feed feed = new Feed(readings, finders);
 
         int cores = Runtime.getRuntime().availableProcessors();
-        // Lucene answers on the loop, from the same kind of queue as ours. A database's calls block, so they get threads of their own.
+        // Lucene answers on the loop, from the same kind of queue as ours. A database's calls block, so they get
+        // threads of their own.
         ByteBudget budget = ByteBudget.ofHeap(Runtime.getRuntime().maxMemory());
         Map<Loop, FairQueue> byLoop = new ConcurrentHashMap<>();
         Function<Loop, FairQueue> queues =

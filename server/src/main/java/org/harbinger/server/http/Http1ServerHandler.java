@@ -94,7 +94,10 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
     }
 
     private boolean mayMoveFor(HttpObject part) {
-        return part instanceof HttpRequest && isBetweenRequests() && writer.isIdle() && context.channel().isOpen();
+        return part instanceof HttpRequest
+                && isBetweenRequests()
+                && writer.isIdle()
+                && context.channel().isOpen();
     }
 
     @Override

@@ -50,14 +50,15 @@ final class LoopBalancer {
     static void move(Channel channel, HttpLane to, Runnable arrived) {
         // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
         channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        channel.deregister().addListener(_ -> to.eventLoop().register(channel).addListener(registered -> {
-            if (registered.isSuccess()) {
-                channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-                arrived.run();
-                if (((DuplexChannel) channel).isInputShutdown()) {
-                    Transfer.drop(channel);
-                }
-            }
-        }));
+        channel.deregister()
+                .addListener(_ -> to.eventLoop().register(channel).addListener(registered -> {
+                    if (registered.isSuccess()) {
+                        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+                        arrived.run();
+                        if (((DuplexChannel) channel).isInputShutdown()) {
+                            Transfer.drop(channel);
+                        }
+                    }
+                }));
     }
 }

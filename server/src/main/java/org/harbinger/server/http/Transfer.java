@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one reply, on its connection's loop.
  *
- * <p>A piece is made only when the socket has taken the one before, and after the loop's other work. So a slow reader
- * holds one piece and no thread, a huge answer delays a small one by one piece, and the last piece is fresh when it
+ * <p>A piece is made only when the socket has taken the one before, and after every few the loop does its other work. So a
+ * slow reader holds one piece and no thread, a huge answer delays a small one by one turn, and the last piece is fresh when it
  * leaves. If the reader is slow and that piece expires, the connection is reset, which also drops what the kernel holds.
  * On a {@linkplain HttpLane#isCrowded crowded} loop a reply does not wait its turn, so it gives up its memory sooner.
  */
@@ -29,6 +29,9 @@ final class Transfer implements HttpLane.Blocked {
     /** A timer stands still while the machine is suspended, so the content is asked again this often. */
     private static final long EXPIRY_CHECK_NANOS = 20_000_000;
 
+    /** About a millisecond of work, like a turn of the loop's queue, and enough for a listing of 5,000 sensors. */
+    static final int PIECES_A_TURN = 8;
+
     private final ChannelHandlerContext context;
     private final SocketWriter writer;
     private final Exchange exchange;
@@ -37,6 +40,7 @@ final class Transfer implements HttpLane.Blocked {
     private final Runnable whenSent;
     private boolean chunked;
     private boolean headOnly;
+    private int pieces;
     private long blockedNanos;
     private @Nullable Cancellable expiry;
 
@@ -95,7 +99,7 @@ final class Transfer implements HttpLane.Blocked {
         }
         if (written.isSuccess()
                 && !isDone()
-                && lane.isCrowded()
+                && (++pieces % PIECES_A_TURN != 0 || lane.isCrowded())
                 && !exchange.takesTurns()
                 && !(content instanceof StreamContent)) {
             writeNext();

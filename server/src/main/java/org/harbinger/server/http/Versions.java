@@ -31,7 +31,7 @@ final class Versions extends ByteToMessageDecoder {
         } else if (compared == PREFACE.readableBytes() && !moving) {
             moving = true;
             HttpLane lane = front.balancer().nextLane();
- LoopBalancer.move(context.channel(), lane, () -> {
+            LoopBalancer.move(context.channel(), lane, () -> {
                 if (context.channel().isActive()) {
                     context.pipeline()
                             .addLast(Http2ServerHandler.create(front, lane, turn, footprint))

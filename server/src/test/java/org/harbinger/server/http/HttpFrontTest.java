@@ -187,23 +187,25 @@ class HttpFrontTest {
         Semaphore arrived = new Semaphore(0);
         AtomicInteger halfSent = new AtomicInteger();
         AtomicInteger mostHalfSent = new AtomicInteger();
-        class TwoPieces implements Content {
+        class TwoTurns implements Content {
             private int made;
 
             @Override
             public ByteBuf nextPiece(ByteBufAllocator allocator) {
-                mostHalfSent.accumulateAndGet(halfSent.addAndGet(++made == 1 ? 1 : -1), Math::max);
+                if (++made == 1 || isDone()) {
+                    mostHalfSent.accumulateAndGet(halfSent.addAndGet(made == 1 ? 1 : -1), Math::max);
+                }
                 return allocator.buffer(1).writeByte('0' + made);
             }
 
             @Override
             public boolean isDone() {
-                return made == 2;
+                return made > Transfer.PIECES_A_TURN;
             }
         }
         Route held = Route.onLoop("GET /held", APP, _ -> {
             arrived.release();
-            return go.thenApply(_ -> Reply.of(HttpResponseStatus.OK, "text/plain", new TwoPieces()));
+            return go.thenApply(_ -> Reply.of(HttpResponseStatus.OK, "text/plain", new TwoTurns()));
         });
         try (HttpFront busy = new HttpFront(host, List.of(held), (_, _) -> "", (_, _, _) -> {})) {
             int itsPort = busy.listen(HostPort.parse("127.0.0.1:0"), null);
@@ -218,7 +220,7 @@ class HttpFrontTest {
             for (Socket client : clients) {
                 try (client) {
                     assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
-                            .endsWith("12");
+                            .endsWith("123456789");
                 }
             }
         }

@@ -58,7 +58,10 @@ class LoopBalancerTest {
             String body = "";
             for (int i = 0; i < count; i++) {
                 assertThat(in.readLine()).isEqualTo("HTTP/1.1 200 OK");
-                body = in.lines().filter(line -> line.startsWith("\"")).findFirst().orElseThrow();
+                body = in.lines()
+                        .filter(line -> line.startsWith("\""))
+                        .findFirst()
+                        .orElseThrow();
                 assertThat(body).endsWith(" " + requests++ + "\"");
             }
             return body.charAt(1) - '0';
@@ -81,7 +84,11 @@ class LoopBalancerTest {
                     })
                     .taking("n");
             try (HttpFront front = new HttpFront(
-                    host, loop -> queues.get(host.queryLoops().indexOf(loop)), List.of(where), (_, _) -> "", (_, _, _) -> {})) {
+                    host,
+                    loop -> queues.get(host.queryLoops().indexOf(loop)),
+                    List.of(where),
+                    (_, _) -> "",
+                    (_, _, _) -> {})) {
                 chase(connect(front, secure), queues);
             }
         }
@@ -90,7 +97,9 @@ class LoopBalancerTest {
     private void chase(List<Client> clients, List<FairQueue> queues) throws IOException {
         try {
             for (int i = 0; i < 2 * CONNECTIONS; i++) {
-                assertThat(clients.get(i % CONNECTIONS).ask(1)).as("with both loops idle").isEqualTo(i % 2);
+                assertThat(clients.get(i % CONNECTIONS).ask(1))
+                        .as("with both loops idle")
+                        .isEqualTo(i % 2);
             }
             for (int round = 0; round < 12; round++) {
                 keepBusy(round % 2, queues.get(round % 2));
@@ -132,7 +141,10 @@ class LoopBalancerTest {
     }
 
     private List<Client> connect(HttpFront front, boolean secure) throws Exception {
-        X509Bundle own = new CertificateBuilder().subject("CN=index").setIsCertificateAuthority(true).buildSelfSigned();
+        X509Bundle own = new CertificateBuilder()
+                .subject("CN=index")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
         SSLContext trust = SSLContext.getInstance("TLS");
         trust.init(null, new TrustManager[] {own.toTrustManager()}, null);
         int port = front.listen(
