@@ -4,9 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -76,32 +74,46 @@ final class Districts {
         slots.forEach(this::add);
     }
 
+    /** It runs on the shard's loop, for the whole shard after a bulk load, so it avoids streams. */
     private Area divide(District whole, List<float[]> points) {
         int parts = Math.ceilDiv(points.size(), usualSensors);
-        int axis = IntStream.range(0, AXES)
-                .boxed()
-                .max(Comparator.comparingDouble(each -> width(points, each)))
-                .orElseThrow();
-        double[] sorted =
-                points.stream().mapToDouble(point -> point[axis]).sorted().toArray();
-        float meters = (float) sorted[(int) ((long) sorted.length * (parts / 2) / parts)];
-        if (parts == 1 || meters == sorted[0]) {
+        if (parts == 1) {
             return whole.part(points);
         }
-        return new Cut(
-                axis,
-                meters,
-                divide(
-                        whole,
-                        points.stream().filter(point -> point[axis] < meters).toList()),
-                divide(
-                        whole,
-                        points.stream().filter(point -> point[axis] >= meters).toList()));
+        int axis = widestAxis(points);
+        float[] sorted = new float[points.size()];
+        for (int i = 0; i < sorted.length; i++) {
+            sorted[i] = points.get(i)[axis];
+        }
+        Arrays.sort(sorted);
+        float meters = sorted[(int) ((long) sorted.length * (parts / 2) / parts)];
+        if (meters == sorted[0]) {
+            return whole.part(points);
+        }
+        List<float[]> below = new ArrayList<>();
+        List<float[]> above = new ArrayList<>();
+        for (float[] point : points) {
+            (point[axis] < meters ? below : above).add(point);
+        }
+        return new Cut(axis, meters, divide(whole, below), divide(whole, above));
     }
 
-    private static double width(List<float[]> points, int axis) {
-        var range = points.stream().mapToDouble(point -> point[axis]).summaryStatistics();
-        return range.getMax() - range.getMin();
+    private static int widestAxis(List<float[]> points) {
+        int widest = 0;
+        double widestMeters = 0;
+        for (int axis = 0; axis < AXES; axis++) {
+            double least = Double.POSITIVE_INFINITY;
+            double most = Double.NEGATIVE_INFINITY;
+            for (float[] point : points) {
+                least = Math.min(least, point[axis]);
+                most = Math.max(most, point[axis]);
+            }
+            if (most - least > widestMeters) {
+                widest = axis;
+                widestMeters = most - least;
+            }
+        }
+        return widest;
     }
 
     private static Area replace(Area area, District old, Area with) {
