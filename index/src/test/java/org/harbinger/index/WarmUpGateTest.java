@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.index.admin.ClusterStatus.Health;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.runtime.Role;
@@ -42,9 +43,12 @@ class WarmUpGateTest {
         runSeconds(15);
         assertThat(nodes.get("s2").isCaughtUp()).isTrue();
         assertThat(nodes.get("s2").isWarmingUp()).isTrue();
+        assertThat(health()).as("a rolling restart waits for this").isEqualTo(Health.DEGRADED);
 
         warmUp.completeExceptionally(new IllegalStateException("even a warm-up that fails ends"));
         assertThat(nodes.get("s2").warmedUp()).isCompleted();
+        runSeconds(2);
+        assertThat(health()).isEqualTo(Health.HEALTHY);
     }
 
     @Test
@@ -89,6 +93,11 @@ class WarmUpGateTest {
     private void restart(String name) {
         machines.get(name).losePower();
         start(name);
+    }
+
+    private Health health() {
+        return sim.await(nodes.get("s0").admin().status(), Duration.ofSeconds(5))
+                .health();
     }
 
     private void runSeconds(int seconds) {

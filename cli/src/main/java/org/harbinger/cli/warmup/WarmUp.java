@@ -58,7 +58,7 @@ public final class WarmUp {
         if (time.isZero()) {
             return CompletableFuture.allOf();
         }
-        LOG.info("Warming up for at most {} s; see --warm-up", time.toSeconds());
+        LOG.info("Warming up for at most {} s; see --warm-up-s", time.toSeconds());
         CompletableFuture<Boolean> over =
                 needed.thenApply(_ -> true).completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS);
         return rehearse(over, ENOUGH_SEARCHES)

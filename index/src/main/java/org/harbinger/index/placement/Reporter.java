@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.harbinger.api.Release;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.GroupStatus;
@@ -46,6 +47,7 @@ public final class Reporter {
     private final Replicas replicas;
     private final MetadataCache metadata;
     private final MetadataWatch watch;
+    private final BooleanSupplier takesSearches;
     private final long startedNanos;
     private final long heapBytes;
     private final int cores;
@@ -89,7 +91,14 @@ public final class Reporter {
         }
     }
 
-    public Reporter(Host host, Rpc rpc, Replicas replicas, MetadataCache metadata, MetadataWatch watch) {
+    public Reporter(
+            Host host,
+            Rpc rpc,
+            Replicas replicas,
+            MetadataCache metadata,
+            MetadataWatch watch,
+            BooleanSupplier takesSearches) {
+        this.takesSearches = takesSearches;
         this.clock = host.clock();
         this.heapBytes = host.heapBytes();
         this.cores = host.queryLoops().size();
@@ -155,6 +164,7 @@ public final class Reporter {
         long nowNanos = clock.monotonicNanos();
         heartbeat
                 .setWarmingUp(nowNanos - startedNanos < WARM_UP_NANOS)
+                .setDeclinesSearches(!takesSearches.getAsBoolean())
                 .setUptimeS((int) ((nowNanos - startedNanos) / 1_000_000_000))
                 .setCores(cores);
         for (Group group : replicas.groups()) {
