@@ -53,7 +53,10 @@ final class OpenApi {
     }
 
     void checkRequest(String operation, String body) {
-        for (JsonNode form : node(operation).at("/requestBody/content")) {
+        JsonNode forms = node(operation).at("/requestBody/content");
+        JsonNode form = forms.path(
+                forms.has("application/jsonl") && !body.startsWith("[") ? "application/jsonl" : "application/json");
+        if (!forms.isEmpty()) {
             body.lines().forEach(line -> check(form, line));
         }
     }

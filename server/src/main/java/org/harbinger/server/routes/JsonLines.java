@@ -32,6 +32,7 @@ final class JsonLines<T> {
     private final Function<Fields, T> reader;
     // By row.
     private final IntArrayList starts = new IntArrayList();
+    private final IntArrayList ends = new IntArrayList();
     private final IntArrayList lines = new IntArrayList();
 
     private JsonLines(byte[] body, Function<Fields, T> reader) {
@@ -41,6 +42,10 @@ final class JsonLines<T> {
 
     static <T> JsonLines<T> parse(byte[] body, Function<Fields, T> reader) {
         JsonLines<T> parsed = new JsonLines<>(body, reader);
+        if (JsonArrayRows.isArray(body)) {
+            JsonArrayRows.scan(body, parsed::note);
+            return parsed;
+        }
         int start = 0;
         for (int line = 1; start < body.length; line++) {
             int end = start;
@@ -49,18 +54,19 @@ final class JsonLines<T> {
                 blank &= body[end] == ' ' || body[end] == '\t' || body[end] == '\r';
             }
             if (!blank) {
-                parsed.note(line, start);
+                parsed.note(line, start, end);
             }
             start = end + 1;
         }
         return parsed;
     }
 
-    private void note(int line, int start) {
+    private void note(int line, int start, int end) {
         if (starts.size() == MAX_ROWS) {
             throw new Refusal(Refusal.Code.TOO_LARGE, "body", "body must hold at most " + MAX_ROWS + " rows");
         }
         starts.add(start);
+        ends.add(end);
         lines.add(line);
     }
 
@@ -94,17 +100,9 @@ final class JsonLines<T> {
 
     private Fields fieldsOf(int row) {
         int start = starts.getInt(row);
-        int end = endOf(row);
+        int end = ends.getInt(row);
         Refusal.require(end - start <= MAX_LINE_BYTES, "body", "must hold one object a line, of at most 256 KiB");
         return Fields.parse(body, start, end);
-    }
-
-    private int endOf(int row) {
-        int end = starts.getInt(row);
-        while (end < body.length && body[end] != '\n') {
-            end++;
-        }
-        return end;
     }
 
     private @Nullable String idOf(int row) {
@@ -160,7 +158,7 @@ final class JsonLines<T> {
         for (long bytes = 0;
                 full < order.length && full - from < Registry.MAX_BATCH && bytes < MAX_BATCH_BYTES;
                 full++) {
-            bytes += endOf((int) order[full]) - starts.getInt((int) order[full]);
+            bytes += ends.getInt((int) order[full]) - starts.getInt((int) order[full]);
         }
         int end = full;
         while (end > from && end < order.length && order[end] >> 32 == order[end - 1] >> 32) {

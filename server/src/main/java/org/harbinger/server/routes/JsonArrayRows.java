@@ -1,0 +1,57 @@
+package org.harbinger.server.routes;
+
+import org.harbinger.api.Refusal;
+import org.harbinger.wire.Json;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/** Finds the rows of a bulk request that is one JSON array. Generated clients send that, since they cannot write JSON Lines. */
+final class JsonArrayRows {
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(Json.MAX_DEPTH + 1)
+                    .maxNameLength(1_024)
+                    .build())
+            .build();
+
+    interface Sink {
+        /** {@code number} counts from 1. The row's bytes lie from {@code start} up to {@code end}. */
+        void row(int number, int start, int end);
+    }
+
+    private JsonArrayRows() {}
+
+    /** A JSON Lines body ends with an object, even if its first line is a stray array. */
+    static boolean isArray(byte[] body) {
+        int first = 0;
+        int last = body.length - 1;
+        while (first < last && Character.isWhitespace(body[first])) {
+            first++;
+        }
+        while (first < last && Character.isWhitespace(body[last])) {
+            last--;
+        }
+        return first < last && body[first] == '[' && body[last] == ']';
+    }
+
+    /** Refuses the whole body if it is not valid JSON, since nothing then tells where the next row starts. */
+    static void scan(byte[] body, Sink sink) {
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+            parser.nextToken();
+            for (int number = 1; parser.nextToken() != JsonToken.END_ARRAY; number++) {
+                int start = (int) parser.currentTokenLocation().getByteOffset();
+                parser.skipChildren();
+                sink.row(number, start, (int) parser.currentLocation().getByteOffset());
+            }
+            Refusal.require(parser.nextToken() == null, "body", "must be one JSON array, or one object on each line");
+        } catch (JacksonException e) {
+            throw Refusal.invalid("body", "is not valid JSON: " + e.getOriginalMessage());
+        }
+    }
+}
