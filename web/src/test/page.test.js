@@ -242,6 +242,64 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByLabel("At most").press("Enter");
   });
 
+  it("searches again when the same number is typed", async () => {
+    await page.getByLabel("At least").fill("");
+    await sees("#headline", "Press Search");
+    await page.getByLabel("At least").fill("5");
+    await sees("#headline", / among /);
+  });
+
+  it("gives expected values, for a later time too", async () => {
+    await page.getByLabel("When").fill("20");
+    await sees("#summary", /likely to match at \d/);
+    await sees("#sensors li", /About \d+ bikes/);
+    await page.getByLabel("When").fill("0");
+  });
+
+  it("moves the search to a sensor from its popup", async () => {
+    const link = page.url();
+    await page.locator("#results[aria-busy=false] button").nth(3).click();
+    await page.getByRole("button", { name: "Look around here" }).click();
+    assert.notEqual(page.url(), link);
+    await sees("#sensors li", / · [01] m/);
+  });
+
+  it("searches the whole city, a drawn route and a drawn area", async () => {
+    const link = page.url();
+    const inScope = async () => {
+      await sees("#headline", / among /);
+      return Number((await page.innerText("#headline")).replace(/.* among |,/g, ""));
+    };
+    await page.getByLabel("Within").selectOption("city");
+    const city = await inScope();
+    const client = new HarbingerClient([demo.servers[0].url]);
+    assert.equal(city, (await client.search({ kind: "bike-dock", gte: 5, mode: "count" })).counts.in_scope);
+
+    await page.getByLabel("Within").selectOption("route");
+    await sees("#headline", "at least 2 more");
+    for (const x of [100, 260]) await page.locator("#map").click({ position: { x, y: 185 } });
+    assert.ok((await inScope()) < city);
+
+    await page.getByLabel("Within").selectOption("area");
+    await sees("#headline", "at least 1 more");
+    await page.locator("#map").click({ position: { x: 180, y: 110 } });
+    const drawn = await inScope();
+    assert.ok(drawn < city);
+    await assertAccessible();
+    await page.reload();
+    assert.equal(await inScope(), drawn);
+    await page.goto(link);
+  });
+
+  it("shows a failure on a phone without scrolling", async () => {
+    const link = page.url();
+    await page.goto(link.replace("bike-dock", "no-such-kind"));
+    await page.locator("h1").scrollIntoViewIfNeeded();
+    await sees("#warning", "no such kind");
+    assert.ok(await page.locator("#warning").evaluate((box) => box.getBoundingClientRect().bottom < innerHeight));
+    await page.goto(link);
+  });
+
   it("shows health and savings, and starts a storm", async () => {
     await sees("#health", "Healthy");
     await sees("#rate", /[\d.]+ a second/);
@@ -292,6 +350,7 @@ describe("the map page", { timeout: 300_000 }, () => {
         const rest = { complete: true, missing: [], next: null, expected_matches: 1, sent_at };
         await route.fulfill({ json: { candidates, counts, ...rest } });
       });
+      await tab.route("**/v1/sensors/*", (route) => route.fulfill({ json: { reads_left: 0, reads_per_hour: 6 } }));
       await tab.route("**/v1/overview", async (route) => {
         await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overview } });
       });
@@ -328,6 +387,7 @@ describe("the map page", { timeout: 300_000 }, () => {
       await some.shows("#summary", "1 not verified");
       const none = await open(context, { mode: "verified", candidates: [paused] });
       await none.shows("#headline", "None could be verified");
+      await none.shows("#summary", /try again in about \d+ min/);
     });
 
     it("names silent gateways, and claims no saving", async (context) => {
@@ -408,7 +468,10 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.goto(page.url().replace(/^http:\/\/[^/]+/, demo.servers[2].url));
     await page.getByLabel("API key").fill(key);
     await page.keyboard.press("Enter");
+    await sees("#saved", "Not known"); // The address has kept the Cluster view.
+    await page.getByRole("button", { name: "Map", exact: true }).click();
     await sees("#warning", "Incomplete answer");
+    await sees("#headline", /^[1-9][\d,]* unchecked among /);
     await sees("#health", "Impaired");
   });
 });

@@ -1,13 +1,26 @@
-/** What the page keeps after the `#` of its address: the form's fields, and the ports of a demo. */
+/** What the page keeps after the `#` of its address: the form's fields, the open view, and the ports of a demo. */
 
 const DEMO_NAMES = ["servers", "storm"];
+const NOT_IN_FORM = [...DEMO_NAMES, "view"];
 
 function addressFields() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
 export function questionInAddress() {
-  return new URLSearchParams([...addressFields()].filter(([name]) => !DEMO_NAMES.includes(name)));
+  return new URLSearchParams([...addressFields()].filter(([name]) => !NOT_IN_FORM.includes(name)));
+}
+
+export function viewInAddress() {
+  return addressFields().get("view") === "cluster" ? "cluster" : "search";
+}
+
+/** @param {string} view */
+export function rememberView(view) {
+  const fields = addressFields();
+  if (view === "cluster") fields.set("view", view);
+  else fields.delete("view");
+  history.replaceState(null, "", `#${fields}`);
 }
 
 /**
@@ -16,8 +29,8 @@ export function questionInAddress() {
  * @param {"push" | "replace"} how
  */
 export function remember(fields, how) {
-  const demo = [...addressFields()].filter(([name]) => DEMO_NAMES.includes(name));
-  const hash = `#${new URLSearchParams([...Object.entries(fields).filter(([, value]) => value !== ""), ...demo])}`;
+  const others = [...addressFields()].filter(([name]) => NOT_IN_FORM.includes(name));
+  const hash = `#${new URLSearchParams([...Object.entries(fields).filter(([, value]) => value !== ""), ...others])}`;
   if (hash !== location.hash) history[`${how}State`](null, "", hash);
 }
 

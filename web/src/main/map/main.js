@@ -1,4 +1,4 @@
-import { demoUrls, reloadForAnotherDemo } from "./address.js";
+import { demoUrls, reloadForAnotherDemo, rememberView, viewInAddress } from "./address.js";
 import { ClusterView } from "./cluster-view.js";
 import { Connection } from "./connection.js";
 import { byId, setText } from "./dom.js";
@@ -9,14 +9,20 @@ const RETRY_MS = 3000;
 
 function setUpViews() {
   const views = ["search", "cluster"];
-  for (const chosen of views) {
-    byId(`show-${chosen}`).onclick = () => {
-      for (const view of views) {
-        byId(view).hidden = view !== chosen;
-        byId(`show-${view}`).ariaCurrent = String(view === chosen);
-      }
+  const show = () => {
+    for (const view of views) {
+      byId(view).hidden = view !== viewInAddress();
+      byId(`show-${view}`).ariaCurrent = String(view === viewInAddress());
+    }
+  };
+  for (const view of views) {
+    byId(`show-${view}`).onclick = () => {
+      rememberView(view);
+      show();
     };
   }
+  addEventListener("hashchange", show);
+  show();
 }
 
 /** @param {string} url */

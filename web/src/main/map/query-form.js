@@ -1,11 +1,27 @@
 /** @import { Kind, Query } from "../client/types.js" */
 import { byId, element, setText } from "./dom.js";
+import { asQuery, pointsIn, pointsLacking } from "./drawing.js";
 
-const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon"];
+const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon", "minutes", "points"];
 const NEEDED = ["kind", "lat", "lon"];
+const USUAL_RADIUS = "500";
 
 /** @type {Query["fields"]} */
-const SHOWN = ["id", "name", "label", "reason", "probability", "age_s", "lat", "lon", "distance_m", "reading"];
+const SHOWN = [
+  "id",
+  "name",
+  "label",
+  "reason",
+  "probability",
+  "age_s",
+  "lat",
+  "lon",
+  "distance_m",
+  "reading",
+  "expected",
+  "low",
+  "high",
+];
 
 /** @type {Record<string, {gte?: number, lte?: number}>} A first question for each built-in kind. */
 const USUAL_RANGE = {
@@ -24,6 +40,8 @@ const ADVICE = {
   lon: "The longitude must be a number from -180 to 180.",
   kind: "This cluster has no such kind of sensor. Choose one.",
   radius: "Choose how far to look.",
+  minutes: "The time must be a whole number of minutes from 0 to 60.",
+  points: "Points must be like “51.5,-0.12 51.51,-0.1”.",
   mode: "Choose what to show.",
 };
 
@@ -56,6 +74,11 @@ export class QueryForm {
       event.preventDefault();
       onChange(form.id);
     });
+    byId("minutes").addEventListener("input", () => this.#fitToChoices());
+    byId("undo").onclick = () => {
+      field("points").value = pointsIn(field("points").value).slice(0, -1).join(" ");
+      onChange("undo");
+    };
   }
 
   get kind() {
@@ -75,6 +98,40 @@ export class QueryForm {
   moveTo({ lat, lon }) {
     field("lat").value = lat.toFixed(5);
     field("lon").value = lon.toFixed(5);
+  }
+
+  /** Whether a click on the map adds a point to a drawing. */
+  get draws() {
+    return !byId("drawing").hidden && field("draws").checked;
+  }
+
+  /** @param {{lat: number, lon: number}} place becomes the next point of a drawing, or else the centre of a circle */
+  pick(place) {
+    if (this.draws) {
+      field("points").value = `${field("points").value} ${place.lat.toFixed(5)},${place.lon.toFixed(5)}`.trim();
+      return;
+    }
+    if (this.area().shape !== "circle") field("radius").value = USUAL_RADIUS;
+    this.moveTo(place);
+    this.#fitToChoices();
+  }
+
+  /** Where to look. The `shape` is "circle", "city", "area" or "route". */
+  area() {
+    const [lat, lon, radius] = ["lat", "lon", "radius"].map((id) => Number(field(id).value));
+    return {
+      shape: radius > 0 ? "circle" : field("radius").value,
+      lat,
+      lon,
+      radius,
+      points: pointsIn(field("points").value),
+    };
+  }
+
+  /** How many more points a drawing needs before it can be searched. */
+  get pointsLacking() {
+    const { shape, points } = this.area();
+    return byId("drawing").hidden ? 0 : pointsLacking(shape, points);
   }
 
   /** The text of each field, which `restore` takes back. */
@@ -107,7 +164,7 @@ export class QueryForm {
   }
 
   get repeats() {
-    return field("live").checked && !this.verifies;
+    return field("live").checked && !field("live").disabled;
   }
 
   /** What must be put right before a search, in words; empty if nothing. It unfolds the field. */
@@ -121,29 +178,43 @@ export class QueryForm {
     return gte > lte ? "Nothing can match, because “At least” is above “At most”." : "";
   }
 
-  /** @returns {Query & {lat: number, lon: number, radius: number}} */
+  /** @returns {Query} */
   query() {
     const lte = optionalNumber("lte");
     const gte = optionalNumber("gte") ?? (lte === undefined ? this.kind.min : undefined);
-    const [lat, lon, radius, limit] = ["lat", "lon", "radius", "count"].map((id) => Number(field(id).value));
+    const { shape, points, ...circle } = this.area();
+    const limit = Number(field("count").value);
+    // A search that names its time verifies nothing, so the pages of a city can be shown as one answer.
+    const where = shape === "circle" ? circle : shape === "city" ? { in_s: 0, wait_ms: 0 } : asQuery(shape, points);
     const range = {
       kind: this.kind.name,
-      lat,
-      lon,
-      radius,
+      ...where,
+      ...(this.#minutes > 0 && { in_s: 60 * this.#minutes }),
       gte,
       lte,
       fields: SHOWN,
       rejected: /** @type {const} */ ("count"),
     };
-    if (field("mode").value === "all") return { ...range, limit: 5000 };
+    if (field("mode").value === "all") return { ...range, limit: shape === "city" ? 10_000 : 5000 };
     return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
   }
 
+  get #minutes() {
+    return this.verifies ? 0 : Number(field("minutes").value);
+  }
+
   #fitToChoices() {
+    const { shape } = this.area();
+    // Only a circle and a route say which sensors are the nearest.
+    field("mode").disabled = shape === "city" || shape === "area";
+    if (field("mode").disabled) field("mode").value = "all";
+    byId("drawing").hidden = shape !== "area" && shape !== "route";
+    byId("place").hidden = shape !== "circle";
+    field("minutes").disabled = this.verifies;
+    setText("when", this.#minutes > 0 ? `in ${this.#minutes} min` : "now");
     const { family, unit } = this.kind;
     for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
-    field("live").disabled = this.verifies;
+    field("live").disabled = this.verifies || shape === "city";
     field("count").disabled = field("mode").value === "all";
   }
 }

@@ -2,13 +2,15 @@
 import { demoteExpired, nowMs } from "../client/index.js";
 import { byId, element, setText } from "./dom.js";
 import { symbol } from "./symbols.js";
-import { LABELS, VERIFIED_MS, chance, distance, duration, evidence, number } from "./words.js";
+import { LABELS, VERIFIED_MS, chance, distance, duration, evidence, expectation, number } from "./words.js";
 
 const MOST_LISTED = 40;
 
 /** One answer on show. It goes on ageing: call `expire` before showing it again. */
 export class Results {
   #askedMs;
+  /** When a sensor whose budget is spent can be read again, on the clock of `nowMs`. */
+  readableMs = 0;
 
   /**
    * @param {Kind} kind
@@ -21,13 +23,15 @@ export class Results {
     this.kind = kind;
     this.query = query;
     this.answer = answer;
-    answer.candidates.sort((a, b) => (a.distance_m ?? 0) - (b.distance_m ?? 0));
+    answer.candidates.sort(
+      (a, b) => (metersTo(a) ?? 0) - (metersTo(b) ?? 0) || (b.probability ?? 0) - (a.probability ?? 0),
+    );
   }
 
   /** Demotes what has run out, and returns how long the rest may be shown as it is. */
   expire() {
     demoteExpired(this.query, this.answer);
-    const ends = this.answer.candidates.map((sensor) => sensor.verified_until_ms ?? Infinity);
+    const ends = this.answer.candidates.flatMap((sensor) => sensor.verified_until_ms ?? []);
     return Math.min(...ends, this.answer.counted_until_ms ?? Infinity) - nowMs();
   }
 
@@ -48,13 +52,20 @@ export class Results {
     const sentUnixMs = Date.parse(this.answer.sent_at);
     const context = { sentUnixMs, sinceMs: nowMs() - this.#askedMs, lapsed: this.#wasVerified(sensor) };
     const likelihood = sensor.label === "verified-match" ? "" : chance(sensor.probability);
+    const meters = metersTo(sensor);
+    const forecast = sensor.label === "verified-match" ? "" : expectation(sensor, this.kind);
     return element(
       "span",
       { className: "sensor" },
       symbol(sensor),
-      element("span", {}, element("b", {}, sensor.name || sensor.id), ` · ${distance(sensor.distance_m ?? 0)} `),
+      element(
+        "span",
+        {},
+        element("b", {}, sensor.name || sensor.id),
+        meters === undefined ? " " : ` · ${distance(meters)} `,
+      ),
       element("span", { className: "chance" }, `${LABELS[sensor.label]} ${likelihood} `),
-      element("span", { className: "quiet" }, evidence(sensor, this.kind, context)),
+      element("span", { className: "quiet" }, forecast + evidence(sensor, this.kind, context)),
     );
   }
 
@@ -74,16 +85,22 @@ export class Results {
     const lapsed = verifying && matchesIn(this.answer) < read;
     const matches = lapsed ? read : matchesIn(this.answer);
     const unread = verifying ? candidates.length - matches : 0;
+    const none = verifying ? "None could be verified" : `${number(counts.unchecked)} unchecked`;
     const found =
-      matches === 0 && unread > 0
-        ? "None could be verified"
+      matches === 0 && counts.unchecked > 0
+        ? none
         : `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
     const scope = this.query.mode === "top" ? "" : ` among ${number(counts.in_scope)}`;
     const empty = complete && counts.in_scope === 0 && this.query.mode !== "top";
     setText("headline", empty ? "No such sensors here" : found + scope + (complete ? "" : ", incomplete"));
+    const later = this.query.in_s
+      ? ` at ${new Date(this.answer.forecast_for ?? "").toLocaleTimeString([], { timeStyle: "short" })}`
+      : "";
     const summary = [
-      lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match`,
+      lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match${later}`,
       unread > 0 && `${number(unread)} not verified`,
+      this.readableMs > nowMs() &&
+        `try again in about ${duration(this.readableMs - nowMs() + 999)}`,
       `${duration(nowMs() - this.#askedMs)} ago`,
     ];
     setText("summary", summary.filter(Boolean).join(" · "));
@@ -123,6 +140,11 @@ export class Results {
       list.replaceChildren(...items);
     }
   }
+}
+
+/** @param {Candidate} sensor has a distance only in a circle, or along a route */
+function metersTo({ distance_m, along_m }) {
+  return distance_m ?? along_m;
 }
 
 /** @param {Answer} answer */

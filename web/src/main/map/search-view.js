@@ -4,6 +4,7 @@ import { nowMs } from "../client/index.js";
 import { questionInAddress, remember } from "./address.js";
 import { byId, setText } from "./dom.js";
 import { QueryForm } from "./query-form.js";
+import { firstPages, msUntilReadable } from "./requests.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
 import { messageOf } from "./words.js";
@@ -22,6 +23,7 @@ export class SearchView {
   /** @type {Results | undefined} */
   #results;
   #question = "";
+  #entered = "";
   #selectedId = "";
   #repeatTimer = 0;
   #tickTimer = 0;
@@ -38,15 +40,20 @@ export class SearchView {
       byId("map"),
       (sensor) => this.#select(sensor),
       ({ lat, lng }) => {
-        this.#form.moveTo({ lat, lon: lng });
-        this.#ask(false);
+        const { shape } = this.#form.area();
+        this.#form.pick({ lat, lon: lng });
+        this.#ask(shape !== this.#form.area().shape);
       },
+      () => (this.#form.draws ? "always" : this.#form.area().shape === "circle" ? "beside-sensors" : "never"),
     );
     document.addEventListener("visibilitychange", () => this.#render());
     addEventListener("hashchange", () => questionInAddress().size > 0 && this.#restore());
     // A number counts only once it is entered, and until then the answer is to another question.
     byId("query").addEventListener("input", ({ target }) => {
-      if (/** @type {HTMLInputElement} */ (target).type === "number") this.#stop("Press Search", "");
+      if (/** @type {HTMLInputElement} */ (target).type !== "number") return;
+      // Typing the same number again makes no "change" event.
+      if (JSON.stringify(this.#form.save()) === this.#entered) this.#ask(false, !this.#form.verifies);
+      else this.#stop("Press Search", "");
     });
   }
 
@@ -86,9 +93,12 @@ export class SearchView {
     const problem = this.#form.problem();
     if (problem) return this.#withdraw("No answer", problem);
     remember(this.#form.save(), "push");
-    const query = this.#form.query();
-    this.#map.showArea(query);
+    this.#entered = JSON.stringify(this.#form.save());
+    this.#map.showArea(this.#form.area());
     if (fit) this.#map.fitArea();
+    if (this.#form.pointsLacking > 0)
+      return this.#withdraw(`Add points on the map: at least ${this.#form.pointsLacking} more`, "");
+    const query = this.#form.query();
     if (!mayRead) return this.#withdraw("Press Search to read these sensors", "");
     if (JSON.stringify(query) !== this.#question) this.#withdraw("Searching…", "");
     this.#question = JSON.stringify(query);
@@ -132,22 +142,34 @@ export class SearchView {
   async #search(kind, query) {
     const { signal } = this.#searching;
     byId("results").ariaBusy = "true";
+    const isCity = this.#form.area().shape === "city";
     try {
       const { askedMs, answer } = await this.#connection.call(
-        async (client) => ({ askedMs: nowMs(), answer: await client.search(query, { signal }) }),
+        async (client) => ({
+          askedMs: nowMs(),
+          answer: await (isCity ? firstPages(client, query, signal) : client.search(query, { signal })),
+        }),
         () => this.#withdraw("No answer", ""),
       );
       signal.throwIfAborted();
-      if (!this.#results && query.mode === "top") this.#map.fitSensors(answer.candidates);
+      if (!this.#results && (isCity || query.mode === "top") && !this.#form.draws)
+        this.#map.fitSensors(answer.candidates);
       this.#results = new Results(kind, query, answer, askedMs);
       setText("warning", this.#results.warning());
       byId("results").ariaBusy = "false";
       this.#render();
+      if (this.#form.verifies) void this.#sayWhenToRetry(this.#results);
     } catch (error) {
       if (signal.aborted) return;
       this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
     }
     this.#repeatLater(() => void this.#search(kind, query));
+  }
+
+  /** @param {Results} results */
+  async #sayWhenToRetry(results) {
+    const waitMs = await this.#connection.call((client) => msUntilReadable(client, results.answer));
+    results.readableMs = nowMs() + waitMs;
   }
 
   /** @param {() => void} search */

@@ -1,9 +1,12 @@
+/** @import { QueryForm } from "./query-form.js" */
 /** @import { Answer, Candidate } from "../client/types.js" */
 import { element } from "./dom.js";
-import { drawSymbol } from "./symbols.js";
+import { drawDot, drawSymbol } from "./symbols.js";
 import { distance } from "./words.js";
 
 const REACH_PIXELS = 14;
+/** More sensors than this are drawn as plain dots. */
+const MOST_SYMBOLS = 5000;
 const METERS_PER_DEGREE = 111_195;
 
 /** The map. Sensors are drawn on one canvas, which stays quick with thousands. Rings stand in for streets. */
@@ -13,6 +16,7 @@ export class SensorMap {
   #area = L.layerGroup();
   #missing = L.layerGroup();
   #popup = L.popup({ minWidth: 250, autoPan: false, closeOnClick: false });
+  #description = element("div", {});
   #bounds = L.latLng(0, 0).toBounds(1);
   /** @type {Candidate[]} */
   #sensors = [];
@@ -21,8 +25,9 @@ export class SensorMap {
    * @param {HTMLElement} container
    * @param {(sensor: Candidate) => void} onSensor
    * @param {(place: L.LatLng) => void} onPlace
+   * @param {() => "always" | "beside-sensors" | "never"} clickPicksPlace
    */
-  constructor(container, onSensor, onPlace) {
+  constructor(container, onSensor, onPlace, clickPicksPlace) {
     const map = L.map(container, {
       zoomAnimation: false,
       fadeAnimation: false,
@@ -47,20 +52,48 @@ export class SensorMap {
     map.on("move zoom resize", () => this.#draw());
     map.on("click", ({ containerPoint, latlng }) => {
       const sensor = this.#sensorNear(containerPoint);
-      if (sensor) onSensor(sensor);
+      if (clickPicksPlace() === "always") onPlace(latlng.wrap());
+      else if (sensor) onSensor(sensor);
       else if (this.#popup.isOpen()) this.closePopup();
-      else onPlace(latlng.wrap());
+      else if (clickPicksPlace() === "beside-sensors") onPlace(latlng.wrap());
     });
+    // In town nearly every click hits a sensor, so its popup offers what a click beside it would do.
+    const here = element("button", { type: "button" }, "Look around here");
+    here.onclick = () => onPlace((this.#popup.getLatLng() ?? map.getCenter()).wrap());
+    this.#popup.setContent(element("div", {}, this.#description, here));
     container.addEventListener("keydown", ({ key, target }) => {
       if (key === "Enter" && target === container) onPlace(map.getCenter().wrap());
     });
-    new ResizeObserver(() => container.clientWidth > 0 && map.invalidateSize()).observe(container);
+    new ResizeObserver(() => {
+      if (container.clientWidth === 0) return;
+      const wasHidden = map.getSize().x === 0; // As when the page opens on the Cluster view.
+      map.invalidateSize();
+      if (wasHidden) this.fitArea();
+    }).observe(container);
+  }
+
+  /** @param {ReturnType<QueryForm["area"]>} area */
+  showArea({ shape, points, ...circle }) {
+    this.#area.clearLayers();
+    this.#bounds = L.latLng(circle.lat, circle.lon).toBounds(2 * (circle.radius || 2000));
+    if (shape === "circle") this.#showCircle(circle);
+    else if (shape !== "city") this.#showDrawing(shape, points);
+  }
+
+  /**
+   * @param {string} shape
+   * @param {L.LatLngTuple[]} points
+   */
+  #showDrawing(shape, points) {
+    const style = { interactive: false, color: "#0f766e", fillColor: "#fff", fillOpacity: 0.45 };
+    (shape === "area" ? L.polygon(points, style) : L.polyline(points, style)).addTo(this.#area);
+    for (const point of points) L.circleMarker(point, { ...style, radius: 4 }).addTo(this.#area);
+    if (points.length > 1) this.#bounds = L.latLngBounds(points);
   }
 
   /** @param {{lat: number, lon: number, radius: number}} circle */
-  showArea({ lat, lon, radius }) {
+  #showCircle({ lat, lon, radius }) {
     const style = { interactive: false, color: "#0f766e", weight: 1, opacity: 0.3, fillColor: "#fff" };
-    this.#area.clearLayers();
     for (const share of [1, 0.75, 0.5, 0.25]) {
       const edge = share === 1 ? { weight: 2, opacity: 0.8, fillOpacity: 0.45 } : { fill: false };
       L.circle([lat, lon], { ...style, ...edge, radius: radius * share }).addTo(this.#area);
@@ -68,7 +101,6 @@ export class SensorMap {
     L.circleMarker([lat, lon], { ...style, color: "#14232e", radius: 5, weight: 4, opacity: 1 }).addTo(this.#area);
     const icon = L.divIcon({ className: "quiet", html: element("b", {}, distance(radius)), iconSize: [60, -6] });
     L.marker([lat - radius / METERS_PER_DEGREE, lon], { icon, interactive: false, keyboard: false }).addTo(this.#area);
-    this.#bounds = L.latLng(lat, lon).toBounds(2 * radius);
   }
 
   fitArea() {
@@ -102,7 +134,8 @@ export class SensorMap {
    * @param {HTMLElement} content
    */
   setPopup(sensor, content) {
-    this.#popup.setLatLng(this.#placeOf(sensor)).setContent(content);
+    this.#description.replaceChildren(content);
+    this.#popup.setLatLng(this.#placeOf(sensor));
   }
 
   /** @param {Candidate} sensor is brought into view */
@@ -143,10 +176,11 @@ export class SensorMap {
     pen.scale(devicePixelRatio, devicePixelRatio);
     const roomPixels = Math.min(width, height) / Math.sqrt(this.#sensors.length + 1);
     const radius = Math.max(4, Math.min(9, roomPixels / 5));
+    const draw = this.#sensors.length > MOST_SYMBOLS ? drawDot : drawSymbol;
     // The rarer a label, the nearer the top.
     for (const label of ["predicted-match", "unchecked", "verified-match"]) {
       for (const sensor of this.#sensors) {
-        if (sensor.label === label) drawSymbol(pen, sensor, this.#pixelOf(sensor), radius);
+        if (sensor.label === label) draw(pen, sensor, this.#pixelOf(sensor), radius);
       }
     }
   }

@@ -2,6 +2,7 @@
 import { element } from "./dom.js";
 
 const TURN = 2 * Math.PI;
+const COLOURS = { "verified-match": "#067647", "predicted-match": "#2456c8", unchecked: "#d97706" };
 
 /**
  * Each label has a shape as well as a colour: a ticked diamond, a disc, or a ring round a pie of the probability.
@@ -15,15 +16,24 @@ export function drawSymbol(pen, { label, probability }, { x, y }, radius) {
   pen.transform(radius, 0, 0, radius, x, y);
   pen.lineWidth = 0.22;
   if (label === "verified-match") {
-    paint(pen, new Path2D("M0 -1.45L1.45 0L0 1.45L-1.45 0Z"), "#067647", "#fff");
+    paint(pen, new Path2D("M0 -1.45L1.45 0L0 1.45L-1.45 0Z"), COLOURS[label], "#fff");
     paint(pen, new Path2D("M-.5 0L-.12 .38L.52 -.36"), "transparent", "#fff");
   } else if (label === "predicted-match") {
-    paint(pen, sector(1), "#2456c8", "#fff");
+    paint(pen, sector(1), COLOURS[label], "#fff");
   } else {
     paint(pen, sector(1), "#fff", "#9a4a06");
-    paint(pen, sector(probability ?? 0, 0.6), "#d97706", "transparent");
+    paint(pen, sector(probability ?? 0, 0.6), COLOURS[label], "transparent");
   }
   pen.restore();
+}
+
+/**
+ * A symbol's colour alone, which is far quicker to draw.
+ * @type {typeof drawSymbol}
+ */
+export function drawDot(pen, { label }, { x, y }) {
+  pen.fillStyle = COLOURS[label];
+  pen.fillRect(x - 1.5, y - 1.5, 3, 3);
 }
 
 /** @param {Pick<Candidate, "label" | "probability">} sensor */

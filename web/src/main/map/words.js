@@ -50,6 +50,20 @@ export function messageOf(error) {
 }
 
 /**
+ * What a sensor is expected to read, with its 90% interval; empty if that is not known.
+ * @param {Candidate} sensor
+ * @param {Kind} kind
+ */
+export function expectation({ expected, low, high }, { family, unit }) {
+  if (typeof expected !== "number") return "";
+  if (family === "two-state") return `Probably ${expected < 0.5 ? "not " : ""}${unit}. `;
+  const [middle, from, to] = [expected, low, high].map((value) =>
+    number(value ?? expected, family === "count" ? 0 : 2),
+  );
+  return `About ${middle} ${unit}${from === to ? "" : ` (${from} to ${to})`}. `;
+}
+
+/**
  * A sensor's last reading, its age, and why it is unchecked.
  * @param {Candidate} sensor
  * @param {Kind} kind
@@ -66,5 +80,5 @@ export function evidence({ reading, reason, probability, age_s, verified_until_m
   const value = kind.family === "two-state" ? state : `${number(reading.value, 2)} ${kind.unit}`;
   const verifiedAgeMs = verified_until_ms === undefined ? Infinity : VERIFIED_MS + nowMs() - verified_until_ms;
   const ageMs = Math.min(answer.sentUnixMs + answer.sinceMs - Date.parse(reading.taken_at), verifiedAgeMs);
-  return `${value}, ${duration(ageMs)} ago${why}`;
+  return `${verified_until_ms === undefined ? "Last read " : ""}${value}, ${duration(ageMs)} ago${why}`;
 }
