@@ -139,6 +139,8 @@ export interface Sensor {
   name: string;
   capacity: number;
   reads_per_hour: number;
+  /** How many contacts its budget allows right now. */
+  reads_left: number;
   paused: boolean;
   out_of_service: boolean;
   reports: boolean;

@@ -297,7 +297,7 @@ class RecoveryStateTest {
                 .setShard(ShardEntry.newBuilder()
                         .setKind(KIND)
                         .setParent(before.shardAt(KIND, 0).group())));
-        MetadataCache metadata = FieldSupport.extraction().fieldValue("map", MetadataCache.class, cluster.node());
+        MetadataCache metadata = FieldSupport.extraction().fieldValue("metadata", MetadataCache.class, cluster.node());
 
         CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
         cluster.await(
