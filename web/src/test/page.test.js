@@ -291,6 +291,21 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.goto(link);
   });
 
+  it("shows changes as they happen, without searching", async () => {
+    const [lat, lon] = [Number(await page.inputValue("#lat")), Number(await page.inputValue("#lon"))];
+    await page.getByLabel("Show").selectOption("watch");
+    await sees("#headline", / among /);
+    const asked = await searchesDuring(async () => {
+      await operate("PUT", "/v1/sensors/pushing", { kind: "bike-dock", lat, lon, reads_per_hour: 0 });
+      await operate("POST", "/v1/readings", [{ id: "pushing", value: 17, taken_at: new Date() }]);
+      await sees("#sensors li", /pushing.*17 bikes, /);
+      await operate("DELETE", "/v1/sensors/pushing", {});
+      await page.locator("#sensors li", { hasText: "pushing" }).waitFor({ state: "detached" });
+    });
+    assert.deepEqual(asked, []);
+    await page.getByLabel("Show").selectOption("all");
+  });
+
   it("shows a failure on a phone without scrolling", async () => {
     const link = page.url();
     await page.goto(link.replace("bike-dock", "no-such-kind"));

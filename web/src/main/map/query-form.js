@@ -163,8 +163,12 @@ export class QueryForm {
     return field("mode").value === "verified";
   }
 
+  get watches() {
+    return field("mode").value === "watch";
+  }
+
   get repeats() {
-    return field("live").checked && !field("live").disabled;
+    return this.watches || (field("live").checked && !field("live").disabled);
   }
 
   /** What must be put right before a search, in words; empty if nothing. It unfolds the field. */
@@ -195,26 +199,29 @@ export class QueryForm {
       fields: SHOWN,
       rejected: /** @type {const} */ ("count"),
     };
+    if (this.watches) return range;
     if (field("mode").value === "all") return { ...range, limit: shape === "city" ? 10_000 : 5000 };
     return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
   }
 
   get #minutes() {
-    return this.verifies ? 0 : Number(field("minutes").value);
+    return field("minutes").disabled ? 0 : Number(field("minutes").value);
   }
 
   #fitToChoices() {
     const { shape } = this.area();
-    // Only a circle and a route say which sensors are the nearest.
-    field("mode").disabled = shape === "city" || shape === "area";
-    if (field("mode").disabled) field("mode").value = "all";
+    // Only a circle and a route say which sensors are the nearest, and a city is too large to watch.
+    for (const option of byId("mode").querySelectorAll("option")) {
+      option.disabled = option.value !== "all" && (shape === "city" || (shape === "area" && option.value !== "watch"));
+      if (option.disabled && option.selected) field("mode").value = "all";
+    }
     byId("drawing").hidden = shape !== "area" && shape !== "route";
     byId("place").hidden = shape !== "circle";
-    field("minutes").disabled = this.verifies;
+    field("minutes").disabled = this.verifies || this.watches;
     setText("when", this.#minutes > 0 ? `in ${this.#minutes} min` : "now");
     const { family, unit } = this.kind;
     for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
-    field("live").disabled = this.verifies || shape === "city";
+    field("live").disabled = this.verifies || this.watches || shape === "city";
     field("count").disabled = field("mode").value === "all";
   }
 }

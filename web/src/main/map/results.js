@@ -99,8 +99,7 @@ export class Results {
     const summary = [
       lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match${later}`,
       unread > 0 && `${number(unread)} not verified`,
-      this.readableMs > nowMs() &&
-        `try again in about ${duration(this.readableMs - nowMs() + 999)}`,
+      this.readableMs > nowMs() && `try again in about ${duration(this.readableMs - nowMs() + 999)}`,
       `${duration(nowMs() - this.#askedMs)} ago`,
     ];
     setText("summary", summary.filter(Boolean).join(" · "));

@@ -7,6 +7,7 @@ import { QueryForm } from "./query-form.js";
 import { firstPages, msUntilReadable } from "./requests.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
+import { watchedAnswers } from "./watched.js";
 import { messageOf } from "./words.js";
 
 const FIRST_KIND = "bike-dock";
@@ -102,7 +103,7 @@ export class SearchView {
     if (!mayRead) return this.#withdraw("Press Search to read these sensors", "");
     if (JSON.stringify(query) !== this.#question) this.#withdraw("Searching…", "");
     this.#question = JSON.stringify(query);
-    void this.#search(this.#form.kind, query);
+    void (this.#form.watches ? this.#watch(this.#form.kind, query) : this.#search(this.#form.kind, query));
   }
 
   #cancel() {
@@ -154,16 +155,44 @@ export class SearchView {
       signal.throwIfAborted();
       if (!this.#results && (isCity || query.mode === "top") && !this.#form.draws)
         this.#map.fitSensors(answer.candidates);
-      this.#results = new Results(kind, query, answer, askedMs);
-      setText("warning", this.#results.warning());
-      byId("results").ariaBusy = "false";
-      this.#render();
-      if (this.#form.verifies) void this.#sayWhenToRetry(this.#results);
+      this.#show(new Results(kind, query, answer, askedMs));
     } catch (error) {
       if (signal.aborted) return;
       this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
     }
     this.#repeatLater(() => void this.#search(kind, query));
+  }
+
+  /**
+   * @param {Kind} kind
+   * @param {ReturnType<QueryForm["query"]>} query
+   */
+  async #watch(kind, query) {
+    const { signal } = this.#searching;
+    try {
+      await this.#connection.call(
+        async (client) => {
+          for await (const answer of watchedAnswers(client, query, signal)) {
+            if (signal.aborted) return;
+            if (isOutOfSight()) return this.#withdraw("Searching…", "");
+            this.#show(new Results(kind, query, answer, nowMs()));
+          }
+        },
+        () => this.#withdraw("No answer", ""),
+      );
+    } catch (error) {
+      if (!signal.aborted) this.#withdraw("No answer", `The watch failed: ${messageOf(error)}`);
+    }
+    if (!signal.aborted) this.#repeatLater(() => void this.#watch(kind, query));
+  }
+
+  /** @param {Results} results */
+  #show(results) {
+    this.#results = results;
+    setText("warning", results.warning());
+    byId("results").ariaBusy = "false";
+    this.#render();
+    if (this.#form.verifies) void this.#sayWhenToRetry(results);
   }
 
   /** @param {Results} results */
@@ -175,7 +204,7 @@ export class SearchView {
   /** @param {() => void} search */
   #repeatLater(search) {
     if (!this.#form.repeats) return;
-    const due = () => (document.hidden || byId("search").hidden ? this.#repeatLater(search) : search());
+    const due = () => (isOutOfSight() ? this.#repeatLater(search) : search());
     this.#repeatTimer = window.setTimeout(due, REPEAT_MS);
   }
 
@@ -200,6 +229,10 @@ export class SearchView {
     this.#map.openPopup(sensor);
     byId("map").scrollIntoView({ block: "nearest" });
   }
+}
+
+function isOutOfSight() {
+  return document.hidden || byId("search").hidden;
 }
 
 /** @param {Candidate[]} sensors */

@@ -37,6 +37,7 @@ paths:
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves out the list of rejected sensors. places gives them their lat and lon; the binary forms need it even if fields names those."}
       - {name: where, in: query, schema: {type: string}, description: 'Only sensors with all of these attributes, as a JSON object such as {"accessible": "yes"}. They are compared exactly. By hand, `where.accessible=yes` is shorter and means the same.'}
     get:
+      operationId: search
       tags: [Search]
       summary: Find sensors whose reading is in a range
       description: >-
@@ -53,7 +54,7 @@ paths:
             Harbinger-Max-Age: {schema: {type: integer}, description: "The kind's max_age_s. A verified match that has run out may fall back on its forecast until its reading is this old, or as old as the search's own max_age_s."}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Answer"}}
-            application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}
+            application/geo+json: {schema: {$ref: "#/components/schemas/Answer"}}
             application/vnd.harbinger.answer: {}
             application/vnd.harbinger.packed: {}
         default: {$ref: "#/components/responses/Problem"}
@@ -79,7 +80,7 @@ paths:
             Harbinger-Max-Age: {schema: {type: integer}, description: "The kind's max_age_s. A verified match that has run out may fall back on its forecast until its reading is this old, or as old as the search's own max_age_s."}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Answer"}}
-            application/geo+json: {schema: {$ref: "#/components/schemas/GeoAnswer"}}
+            application/geo+json: {schema: {$ref: "#/components/schemas/Answer"}}
             application/vnd.harbinger.answer: {}
             application/vnd.harbinger.packed: {}
         default: {$ref: "#/components/responses/Problem"}
@@ -132,6 +133,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tickets:
     post:
+      operationId: takeTicket
       tags: [Sensors]
       summary: Take a ticket, which fixes a write's place among all writes
       description: Send it in the write's Harbinger-Ticket header. Taking one changes nothing, and it need not be used.
@@ -151,6 +153,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensors:
     get:
+      operationId: listSensors
       tags: [Sensors]
       summary: List sensors, a page at a time
       parameters:
@@ -165,35 +168,42 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/SensorPage"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: putSensors
       tags: [Sensors]
       summary: Register many sensors
-      description: One sensor on each line, with its id. A refused row does not stop the others.
+      description: An array of sensors with their ids, or one on each line. A refused row does not stop the others.
       parameters:
         - {$ref: "#/components/parameters/ticket"}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Report, but change nothing"}
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/SensorInput"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SensorInput"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/SensorInput"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/readings:
     post:
+      operationId: pushReadings
       tags: [Sensors]
       summary: Push readings that sensors took by themselves
       description: >-
-        One reading on each line. A refused line does not stop the others. The report counts a reading as `created` if it was its
+        An array of readings, or one on each line. A refused one does not stop the others. The report counts a reading as `created` if it was its
         sensor's newest, and as `unchanged` if it was a repeat or came late. Readings may be sent in any order and any number of times.
         They cost no budget, and never verify. A key must have been made with `push`, and serves only that gateway's sensors.
       security: [{key: []}, {operator: []}]
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/PushedReading"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PushedReading"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/PushedReading"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sensor-lookups:
     post:
+      operationId: lookUpSensors
       tags: [Sensors]
       summary: Read many sensors by id
       parameters:
@@ -207,6 +217,7 @@ paths:
   /v1/sensors/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
+      operationId: getSensor
       tags: [Sensors]
       summary: Read a sensor, its last reading and its budget
       security: [{}, {key: []}, {operator: []}]
@@ -214,6 +225,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/SensorState"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putSensor
       tags: [Sensors]
       summary: Register, change or move a sensor
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -224,6 +236,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeSensor
       tags: [Sensors]
       summary: Pause a sensor, or change its budget
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -234,6 +247,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteSensor
       tags: [Sensors]
       summary: Remove a sensor
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -243,6 +257,7 @@ paths:
   /v1/sensors/{id}/contacts:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
+      operationId: listContacts
       tags: [Sensors]
       summary: List a sensor's contacts in the past hour, and why each was made
       responses:
@@ -251,6 +266,7 @@ paths:
   /v1/sensors/{id}/estimate:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
+      operationId: getEstimate
       tags: [Sensors]
       summary: What a sensor probably reads now or at a later time
       description: It contacts no sensor. With a range, it gives that range's probability too.
@@ -268,6 +284,7 @@ paths:
   /v1/sensors/{id}/model:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
+      operationId: getModel
       tags: [Models]
       summary: Read a sensor's model
       security: [{}, {key: []}, {operator: []}]
@@ -275,6 +292,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putModel
       tags: [Models]
       summary: Upload a sensor's model
       parameters: [{$ref: "#/components/parameters/ticket"}]
@@ -286,19 +304,23 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/models:
     post:
+      operationId: putModels
       tags: [Models]
       summary: Upload many sensors' models
-      description: One model on each line, with its sensor's id.
+      description: An array of models with their sensors' ids, or one on each line.
       parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Model"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Model"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/Model"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/kinds/{kind}/model:
     parameters: [{$ref: "#/components/parameters/kind"}]
     get:
+      operationId: getKindModel
       tags: [Models]
       summary: Read the model that a kind's sensors share
       parameters:
@@ -307,6 +329,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putKindModel
       tags: [Models]
       summary: Upload the model that a kind's sensors share
       parameters: [{$ref: "#/components/parameters/ticket"}]
@@ -318,6 +341,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/kinds:
     get:
+      operationId: listKinds
       tags: [Kinds and gateways]
       summary: List the kinds
       security: [{}, {key: []}, {operator: []}]
@@ -327,6 +351,7 @@ paths:
   /v1/kinds/{kind}:
     parameters: [{$ref: "#/components/parameters/kind"}]
     get:
+      operationId: getKind
       tags: [Kinds and gateways]
       summary: Read a kind
       security: [{}, {key: []}, {operator: []}]
@@ -334,6 +359,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putKind
       tags: [Kinds and gateways]
       summary: Add a kind, or change anything but its family
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -344,6 +370,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeKind
       tags: [Kinds and gateways]
       summary: Change some of a kind's fields
       description: A narrower range forgets the readings outside it.
@@ -359,6 +386,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Kind"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteKind
       tags: [Kinds and gateways]
       summary: Delete a kind that has no sensors
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -368,6 +396,7 @@ paths:
   /v1/kinds/{kind}/expected:
     parameters: [{$ref: "#/components/parameters/kind"}]
     post:
+      operationId: expectSensors
       tags: [Kinds and gateways]
       summary: Divide a kind's shards ahead of a bulk load
       description: The load is then quicker, and disturbs queries less. `import` and `restore` do this. Shards are never joined again.
@@ -387,30 +416,36 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/gateways:
     get:
+      operationId: listGateways
       tags: [Kinds and gateways]
       summary: List the gateways
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Gateways"}}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: putGateways
       tags: [Kinds and gateways]
       summary: Add or replace many gateways, all or none
       parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Gateway"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/gateways/{id}:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
+      operationId: getGateway
       tags: [Kinds and gateways]
       summary: Read a gateway
       responses:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putGateway
       tags: [Kinds and gateways]
       summary: Add or replace a gateway
       description: Without `paused`, a paused gateway stays paused.
@@ -422,6 +457,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeGateway
       tags: [Kinds and gateways]
       summary: Pause a gateway, or change its capacity
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -432,6 +468,7 @@ paths:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Gateway"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteGateway
       tags: [Kinds and gateways]
       summary: Remove a gateway that no sensor uses
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -440,6 +477,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
+      operationId: listKeys
       tags: [Access]
       summary: List apps' keys
       parameters:
@@ -450,6 +488,7 @@ paths:
   /v1/keys/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     put:
+      operationId: putKey
       tags: [Access]
       summary: Create a key, or change its quota
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -460,6 +499,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: revokeKey
       tags: [Access]
       summary: Revoke a key
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -468,6 +508,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/operator-token:
     put:
+      operationId: replaceToken
       tags: [Access]
       summary: Replace the operator's token
       parameters: [{$ref: "#/components/parameters/ticket"}]
@@ -479,6 +520,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/operator-token/challenge:
     get:
+      operationId: getTokenChallenge
       tags: [Access]
       summary: What `replace-token --credentials` must answer, when the token is lost
       security: []
@@ -487,6 +529,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
     get:
+      operationId: getOverview
       tags: [Cluster]
       summary: The cluster's health and its count of contacts, for apps
       security: [{}, {key: []}, {operator: []}]
@@ -495,6 +538,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/cluster:
     post:
+      operationId: createCluster
       tags: [Cluster]
       summary: Create a cluster of this server and its seeds
       description: >-
@@ -505,6 +549,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/status:
     get:
+      operationId: getStatus
       tags: [Cluster]
       summary: Say what is wrong, and what to do
       responses:
@@ -512,6 +557,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/quality:
     get:
+      operationId: getQuality
       tags: [Cluster]
       summary: Estimate how right each kind's answers are
       responses:
@@ -519,6 +565,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/usage:
     get:
+      operationId: getUsage
       tags: [Cluster]
       summary: Show the use of budgets, gateways and quotas
       responses:
@@ -526,12 +573,14 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/settings:
     get:
+      operationId: getSettings
       tags: [Cluster]
       summary: Read the settings
       responses:
         "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeSettings
       tags: [Cluster]
       summary: Change some settings
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
@@ -544,6 +593,7 @@ paths:
   /v1/servers/{name}:
     parameters: [{$ref: "#/components/parameters/name"}]
     patch:
+      operationId: changeServer
       tags: [Cluster]
       summary: Start or call off moving every replica off a server
       parameters: [{$ref: "#/components/parameters/ticket"}]
@@ -554,6 +604,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Draining"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: removeServer
       tags: [Cluster]
       summary: Forget a server that holds no replicas
       parameters: [{$ref: "#/components/parameters/ticket"}]
@@ -562,6 +613,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/splits:
     post:
+      operationId: splitShards
       tags: [Cluster]
       summary: Halve the busiest shards now
       requestBody:
@@ -572,14 +624,15 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/recoveries:
     post:
+      operationId: recover
       tags: [Cluster]
       summary: Go on without servers that are lost for good
       description: >-
         Stop them first. Writes that only they held are lost, and the affected budgets count as spent. Until it has
-        finished, answers that touch a stuck shard are incomplete, and requests about the sensors of stuck groups wait. If the map
+        finished, answers that touch a stuck shard are incomplete, and requests about the sensors of stuck groups wait. If the metadata
         is stuck, that holds for all of them. If it fails, send it again. With no lost
         servers, it also ends a wait after a power cut when the status says so, and then forces and loses nothing.
-        If the map itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
+        If the metadata itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
         such a request gets a 409 that names `new_token`, and forces nothing. Save the token before you send it. Until the
         recovery has finished, the old token still works for this request and for the status.
         If only a minority of the servers is left, they become a new cluster, whose gateways stay paused until this request
@@ -592,6 +645,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/upgrades:
     post:
+      operationId: finalizeUpgrade
       tags: [Cluster]
       summary: Finalize a rolling upgrade
       description: The cluster changes to the newest version that its servers speak, and none can go back to an older release. It is a 409 unless every server that is not down answers and speaks that version. It is safe to repeat.
@@ -600,6 +654,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/backups:
     post:
+      operationId: beginBackup
       tags: [Cluster]
       summary: Begin a backup
       description: Call it before listing the sensors. By the mark that it gives, the cluster can later tell whether it has gained a sensor since.
@@ -608,6 +663,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores:
     post:
+      operationId: beginRestore
       tags: [Cluster]
       summary: Prepare for a backup to be loaded
       description: Every budget starts spent, and sequence numbers start above any that the old cluster can have reached.
@@ -620,6 +676,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/basis:
     get:
+      operationId: getRestoreBasis
       tags: [Cluster]
       summary: What a backup, an export or a restore must know of the cluster
       responses:
@@ -627,6 +684,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/end:
     post:
+      operationId: endRestore
       tags: [Cluster]
       summary: End the restore
       description: Answers stay incomplete if sensors that a recovery lost are still missing, or if another backup's restore is unfinished.
@@ -641,6 +699,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current:
     put:
+      operationId: continueRestore
       tags: [Cluster]
       summary: Say that a restore is under way
       description: Until it ends, no answer is complete and new gateways start paused. `existed` says whether one was under way already, of that backup if one is named.
@@ -651,6 +710,7 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: abandonRestore
       tags: [Cluster]
       summary: Abandon the restore, and any sensors that a recovery lost
       description: With `backup`, only that backup's restore is given up.
@@ -662,6 +722,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/kinds/{kind}:
     put:
+      operationId: restoreKind
       tags: [Cluster]
       summary: Replace a kind that has no sensors, in one step
       description: The new kind may have another family, and starts with no model. A kind that has sensors is left as it is, with a 409.
@@ -676,6 +737,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/keys:
     post:
+      operationId: restoreKey
       tags: [Cluster]
       summary: Add a backup's key, unless its name is in use or it was revoked here
       description: "`saved` is 1 if the cluster then has that key, and otherwise 0."
@@ -688,6 +750,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/gateways:
     post:
+      operationId: restoreGateways
       tags: [Cluster]
       summary: Add a backup's gateways that the cluster lacks, during a restore
       description: One on each line, all or none. Those that ran in the backup are then paused, even if the cluster had them already, unless `may_run` is set.
@@ -696,24 +759,30 @@ paths:
         - {name: may_run, in: query, schema: {type: boolean}, description: "No other cluster can be reading their sensors. Those that ran in the backup are added running, or resumed if only a restore paused them."}
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Gateway"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/sensors:
     post:
+      operationId: restoreSensors
       tags: [Cluster]
       summary: Add a backup's sensors that are not registered
       description: One on each line, with its reading, misses and model. It needs `POST /v1/restores` first.
       parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
-        content: {application/jsonl: {schema: {$ref: "#/components/schemas/SensorState"}}}
+        content:
+          application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SensorState"}}}
+          application/jsonl: {schema: {$ref: "#/components/schemas/SensorState"}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BulkReport"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /healthz:
     get:
+      operationId: checkHealth
       tags: [Cluster]
       summary: Whether the process responds
       security: []
@@ -722,6 +791,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /readyz:
     get:
+      operationId: checkReadiness
       tags: [Cluster]
       summary: Whether the server has joined its cluster and warmed up, is not cut off from most others, and is not stopping
       security: []
@@ -732,13 +802,10 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
+      operationId: getMetrics
       tags: [Cluster]
       summary: This server's metrics, for Prometheus
-      description: >-
-        Beside the JVM's there are `harbinger_http_requests_seconds` (by method, path and status, with waits for sensors),
-        `harbinger_quality` (for the shards led here, by kind, window and figure), `harbinger_contacts_total` (by purpose; sum it over servers),
-        `harbinger_loop_lag_seconds` (of the slowest event loop), `harbinger_gateway_silent`, `harbinger_ready`, `harbinger_caught_up`,
-        `harbinger_servers_down`, `harbinger_cluster_version`, `harbinger_map_version` and `harbinger_http_connections`.
+      description: The manual's page on monitoring lists them.
       security: []
       responses:
         "200": {description: OK, content: {text/plain: {}}}
@@ -775,8 +842,14 @@ components:
         buffer_m: {type: number, minimum: 0, maximum: 100000, description: "How far from the geometry a sensor may be, in metres. A line needs more than 0."}
     Answer:
       type: object
-      required: [candidates, counts, expected_matches, complete, missing, next, sent_at]
+      description: As GeoJSON it has `type` and `features` in place of `candidates`. One schema covers both, since a generated client has one type for a reply.
+      required: [counts, expected_matches, complete, missing, next, sent_at]
+      if: {required: [type]}
+      then: {required: [features], not: {required: [candidates]}}
+      else: {required: [candidates], not: {required: [features]}}
       properties:
+        type: {const: FeatureCollection}
+        features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
         candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "Grouped by label; in rank order for top"}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         counts: {$ref: "#/components/schemas/Counts"}
@@ -802,22 +875,6 @@ components:
         complete: {type: boolean, description: "False while changes in some of the area are not being noticed"}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) around those parts"}
         counts: {$ref: "#/components/schemas/Counts"}
-        sent_at: {type: string, format: date-time}
-    GeoAnswer:
-      type: object
-      required: [type, features, counts, expected_matches, complete, missing, next, sent_at]
-      properties:
-        type: {const: FeatureCollection}
-        features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
-        rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
-        counts: {$ref: "#/components/schemas/Counts"}
-        expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
-        complete: {type: boolean, description: "False if a shard could not confirm that it was current, or gave no answer. Later pages of that listing are then incomplete too."}
-        missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) for which no current replica answered"}
-        next: {type: [string, "null"], description: "The next page's path and query"}
-        counted_for_ms: {type: integer, description: "How long the verified matches in the counts last that no row gives a time for, counted from when the request reached the server. Absent if there are none."}
-        page_rows: {type: integer, description: "On one page of several, how many rows it lists"}
-        forecast_for: {type: string, format: date-time, description: "Only with in_s or at: the time that the probabilities are for. Every page has the first page's. Nothing is then verified."}
         sent_at: {type: string, format: date-time}
     Feature:
       type: object
@@ -1280,7 +1337,7 @@ components:
         quality_poll_s: {type: number, description: "Answers should be as good as polling this often"}
         anonymous_queries_per_s: {type: number, description: "Shared by requests without a key, on each server; 0 refuses them"}
         replicas: {type: integer, enum: [3, 5], description: "The most copies of each shard. Five outlive two failures at once, and three take less heap."}
-        metadata_replicas: {type: integer, enum: [3, 5], description: "The same for the map and the directory"}
+        metadata_replicas: {type: integer, enum: [3, 5], description: "The same for the metadata and the directory"}
         dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
         app_reads_per_hour: {type: number, description: "The reads a sensor-hour that one app's ordinary queries may keep up among 2,000 to 4,000 neighbouring sensors, after savings of 30 reads each. From 0.1 to 30, which rations no app."}
     Draining:
