@@ -105,9 +105,12 @@ export class QueryForm {
     return !byId("drawing").hidden && field("draws").checked;
   }
 
-  /** @param {{lat: number, lon: number}} place becomes the next point of a drawing, or else the centre of a circle */
-  pick(place) {
-    if (this.draws) {
+  /**
+   * @param {{lat: number, lon: number}} place
+   * @param {boolean} isCentre whether it becomes the centre of a circle, or else the next point of a drawing
+   */
+  pick(place, isCentre) {
+    if (!isCentre) {
       field("points").value = `${field("points").value} ${place.lat.toFixed(5)},${place.lon.toFixed(5)}`.trim();
       return;
     }

@@ -40,9 +40,9 @@ export class SearchView {
     this.#map = new SensorMap(
       byId("map"),
       (sensor) => this.#select(sensor),
-      ({ lat, lng }) => {
+      ({ lat, lng }, isCentre = !this.#form.draws) => {
         const { shape } = this.#form.area();
-        this.#form.pick({ lat, lon: lng });
+        this.#form.pick({ lat, lon: lng }, isCentre);
         this.#ask(shape !== this.#form.area().shape);
       },
       () => (this.#form.draws ? "always" : this.#form.area().shape === "circle" ? "beside-sensors" : "never"),

@@ -24,7 +24,7 @@ export class SensorMap {
   /**
    * @param {HTMLElement} container
    * @param {(sensor: Candidate) => void} onSensor
-   * @param {(place: L.LatLng) => void} onPlace
+   * @param {(place: L.LatLng, isCentre?: boolean) => void} onPlace
    * @param {() => "always" | "beside-sensors" | "never"} clickPicksPlace
    */
   constructor(container, onSensor, onPlace, clickPicksPlace) {
@@ -59,7 +59,7 @@ export class SensorMap {
     });
     // In town nearly every click hits a sensor, so its popup offers what a click beside it would do.
     const here = element("button", { type: "button" }, "Look around here");
-    here.onclick = () => onPlace((this.#popup.getLatLng() ?? map.getCenter()).wrap());
+    here.onclick = () => onPlace((this.#popup.getLatLng() ?? map.getCenter()).wrap(), true);
     this.#popup.setContent(element("div", {}, this.#description, here));
     container.addEventListener("keydown", ({ key, target }) => {
       if (key === "Enter" && target === container) onPlace(map.getCenter().wrap());
