@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>harbinger-micro</artifactId>
-  <description>JMH benchmarks of the scan and the encoders, and jcstress tests of the lock-free columns</description>
+  <description>Benchmarks of the scan, the encoders and a whole city's rows, and jcstress tests of the lock-free columns</description>
 
   <dependencies>
     <dependency>
@@ -19,6 +19,11 @@
     <dependency>
       <groupId>org.harbinger</groupId>
       <artifactId>harbinger-wire</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.harbinger</groupId>
+      <artifactId>harbinger-lab</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -32,55 +32,35 @@ class RowsTest {
     }
 
     @Test
-    void idsOfAnyLengthComeFromASharedTile() {
-        Rows rows = rowsOf(tileOf("z", "eight-ch", "much-longer-than-a-word", "a"));
-        rows.add("last".getBytes(UTF_8), Label.REJECTED, 0);
+    void idsOfAnyLengthKeepTheirRowsThroughMergingAndSelecting() {
+        String longId = "much-longer-than-two-words";
+        Rows merged = rowsOf("z", "sixteen-letters!", longId);
+        merged.addAll(rowsOf("a", longId + "2", "left-out"), 2);
+        merged.add("last".getBytes(UTF_8), Label.REJECTED, 0);
+        Rows few = merged.select(new int[] {4, 0});
 
-        assertThat(ids(rows)).containsExactly("z", "eight-ch", "much-longer-than-a-word", "a", "last");
+        assertThat(ids(merged)).containsExactly("z", "sixteen-letters!", longId, "a", longId + "2", "last");
+        assertThat(ids(few)).containsExactly(longId + "2", "z");
+        assertThat(few.lat(0)).isEqualTo(1);
     }
 
     @Test
-    void changingARowLeavesItsTileAndOtherAnswersAlone() {
-        RowTile tile = tileOf("a", "b");
-        Rows changed = rowsOf(tile);
+    void changingACopyLeavesItsSourceAlone() {
+        Rows source = rowsOf("a", "b");
+        Rows copy = source.select(new int[] {1});
+        copy.setReading(0, Double.NaN, 0, 0);
 
-        changed.setReading(1, Double.NaN, 0, 0);
-
-        assertThat(changed.hasReading(1)).isFalse();
-        assertThat(changed.tile(1).isShared()).isFalse();
-        assertThat(changed.lat(1)).isEqualTo(1);
-        assertThat(ids(changed)).containsExactly("a", "b");
-        assertThat(rowsOf(tile).seq(1)).isEqualTo(7);
+        assertThat(copy.hasReading(0)).isFalse();
+        assertThat(source.seq(1)).isEqualTo(7);
     }
 
-    @Test
-    void mergedRowsShareTheirTilesUnlessFewAreLeft() {
-        Rows merged = rowsOf(tileOf("a", "b", "c", "d", "e", "f"));
-        merged.addAll(rowsOf(tileOf("g", "h", "i", "j", "k", "l")));
-        Rows few = merged.select(new int[] {11, 0});
-
-        assertThat(String.join("", ids(merged))).isEqualTo("abcdefghijkl");
-        assertThat(merged.sharedTiles()).hasSize(2);
-        assertThat(ids(few)).containsExactly("l", "a");
-        assertThat(few.sharedTiles()).isEmpty();
-    }
-
-    private static RowTile tileOf(String... ids) {
-        RowTile tile = RowTile.toShare(ids.length, 0, () -> {});
-        for (String id : ids) {
-            int index = tile.add(id.getBytes(UTF_8), 0, id.length());
-            tile.setPlace(index, index, 0);
-            tile.setReading(index, 3, 7, 9);
-        }
-        return tile;
-    }
-
-    private static Rows rowsOf(RowTile tile) {
-        int size = tile.size();
-        int[] positions = IntStream.range(0, size).map(n -> Rows.position(0, n)).toArray();
+    private static Rows rowsOf(String... ids) {
         Rows rows = new Rows(0);
-        rows.share(new RowTile[] {tile});
-        rows.addShared(0, size, positions, new byte[size], new float[size], new int[size], new double[size]);
+        for (String id : ids) {
+            int row = rows.add(id.getBytes(UTF_8), Label.UNCHECKED, 0);
+            rows.setPlace(row, row, 0, 0);
+            rows.setReading(row, 3, 7, 9);
+        }
         return rows;
     }
 

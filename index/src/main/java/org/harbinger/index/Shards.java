@@ -13,7 +13,6 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.core.plan.wire.ShardQuality;
-import org.harbinger.core.search.TileCache;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.audit.QualitySurvey;
@@ -106,9 +105,5 @@ public final class Shards {
 
     public ServerClock clock() {
         return clock;
-    }
-
-    public TileCache tiles() {
-        return context.tiles();
     }
 }

@@ -109,7 +109,6 @@ public final class ApiServer implements AutoCloseable {
         metrics.watchField(node);
         new ClusterMetrics(node, metrics).register();
         metrics.gauge("disk.full", "1 if this server's disk takes no writes", () -> node.isDiskFull() ? 1 : 0);
-        metrics.watchTiles(node);
         metrics.gauge("cluster.version", "The cluster version that this server uses", node::clusterVersion);
         metrics.gauge("caught.up", "1 if every replica here is up to date", () -> node.isCaughtUp() ? 1 : 0);
         metrics.gauge("ready", "1 once this server can serve", () -> ClusterRoutes.isReady(node) ? 1 : 0);

@@ -63,13 +63,6 @@ final class Metrics implements HttpFront.Observer {
         Gauge.builder("harbinger." + name, value).description(description).register(registry);
     }
 
-    void watchTiles(IndexNode node) {
-        gauge("tiles.bytes", "Memory of the rows that are kept ready to send", node::tileBytes);
-        FunctionCounter.builder("harbinger.tiles.built", node, counts -> (double) counts.tilesBuilt())
-                .description("Tiles of 32 rows that were built because they had changed or were not kept")
-                .register(registry);
-    }
-
     /** A family of gauges whose members may come and go. */
     void gauges(String name, String description, Supplier<Stream<MultiGauge.Row<?>>> rows) {
         MultiGauge family =

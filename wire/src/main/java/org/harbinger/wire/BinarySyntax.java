@@ -9,7 +9,6 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Names;
 import org.harbinger.api.Projection;
-import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 
 /** The binary form of an answer, in both directions. wire/README.md gives the layout. */
@@ -62,25 +61,23 @@ final class BinarySyntax extends FramedSyntax {
 
     @Override
     void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
-        RowTile tile = rows.tile(row);
-        int index = rows.indexInTile(row);
         if (!aged.get(row)) {
             aged.set(row);
             ages.reserve(Integer.BYTES);
             ages.putInt(rows.ageSeconds(row));
         }
         Label label = rows.label(row);
-        boolean hasReading = tile.seq(index) != 0;
+        boolean hasReading = rows.seq(row) != 0;
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
         int at = startRow(out, rows, row, label.ordinal() | reason | (hasReading ? HAS_READING : 0));
         byte[] bytes = out.array();
-        at = putLong(bytes, at, Double.doubleToRawLongBits(tile.lat(index)));
-        at = putLong(bytes, at, Double.doubleToRawLongBits(tile.lon(index)));
+        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lat(row)));
+        at = putLong(bytes, at, Double.doubleToRawLongBits(rows.lon(row)));
         at = putInt(bytes, at, Float.floatToRawIntBits((float) rows.distanceMeters(row)));
         if (hasReading) {
-            at = putLong(bytes, at, Double.doubleToRawLongBits(tile.value(index)));
-            at = putLong(bytes, at, tile.seq(index));
-            at = putLong(bytes, at, tile.takenAtMillis(index));
+            at = putLong(bytes, at, Double.doubleToRawLongBits(rows.value(row)));
+            at = putLong(bytes, at, rows.seq(row));
+            at = putLong(bytes, at, rows.takenAtMillis(row));
         }
         out.resize(label == Label.VERIFIED_MATCH ? putInt(bytes, at, (int) verifiedForMillis) : at);
         if (shown.hasTexts()) {

@@ -2,50 +2,36 @@ package org.harbinger.wire;
 
 import static org.harbinger.wire.Bytes.LONGS;
 
-/**
- * Writes one answer's latitudes, or its longitudes, each after a key. Nearly all share their whole degrees and tenths with
- * the one before, so that much of the text is kept.
- */
+/** Writes the latitudes, or the longitudes, that share a <em>stem</em>: their sign, whole degrees and tenths. Nearly all neighbours do. */
 final class Degrees {
     private static final long TENTH = 100_000_000;
 
-    private final Literal key;
-
-    // The stem is the key and the number up to its tenths.
-    private double sign;
-    private long stemBillionths;
-    private long stemStart;
-    private long stemEnd;
+    private double toBillionths;
+    private long stemBillionths = -TENTH;
+    private long stem;
     private int stemBytes;
 
-    /** The key has up to eight bytes. */
-    Degrees(Literal key) {
-        this.key = key;
+    /** Takes the stem of a coordinate. */
+    void centreOn(double degrees) {
+        long rest = rest(degrees);
+        if ((rest < 0 || rest >= TENTH) && Math.abs(degrees) <= 180) {
+            toBillionths = Math.copySign(1e9, degrees);
+            stemBillionths = (long) Math.rint(degrees * toBillionths) / TENTH * TENTH;
+            // With a one in its last place, a number has all eight digits after the stem.
+            byte[] text = new byte[Literal.MOST_BYTES];
+            stemBytes = JsonText.ninePlaces(text, 0, (stemBillionths + 1) * (toBillionths < 0 ? -1 : 1)) - Long.BYTES;
+            stem = (long) LONGS.get(text, 0);
+        }
     }
 
-    int write(byte[] out, int at, double degrees) {
-        long rest = (long) Math.rint(degrees * sign) - stemBillionths;
-        if (rest <= 0 || rest >= TENTH) {
-            return writeWhole(out, at, degrees);
-        }
-        long digits = JsonText.eightDigits((int) rest);
-        LONGS.set(out, at, stemStart);
-        LONGS.set(out, at + Long.BYTES, stemEnd);
-        LONGS.set(out, at + stemBytes, digits | JsonText.ZEROS);
-        return at + stemBytes + JsonText.usedBytes(digits);
+    /** The billionths after the stem, which are eight digits if the coordinate has this stem. */
+    long rest(double degrees) {
+        return (long) Math.rint(degrees * toBillionths) - stemBillionths;
     }
 
-    private int writeWhole(byte[] out, int at, double degrees) {
-        long billionths = (long) Math.rint(degrees * 1e9);
-        int end = JsonText.ninePlaces(out, key.write(out, at), billionths);
-        long rest = Math.abs(billionths % TENTH);
-        if (rest > 0 && Math.abs(degrees) <= 180) {
-            sign = Math.copySign(1e9, degrees);
-            stemBillionths = Math.abs(billionths) - rest;
-            stemStart = (long) LONGS.get(out, at);
-            stemEnd = (long) LONGS.get(out, at + Long.BYTES);
-            stemBytes = end - at - JsonText.usedBytes(JsonText.eightDigits((int) rest));
-        }
-        return end;
+    /** Writes the stem and the digits of a {@link #rest} that is not zero. */
+    int write(byte[] out, int at, long digits) {
+        LONGS.set(out, at, stem);
+        return JsonText.fraction(out, at + stemBytes, digits, JsonText.ZEROS);
     }
 }

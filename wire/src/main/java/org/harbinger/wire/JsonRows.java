@@ -2,6 +2,7 @@ package org.harbinger.wire;
 
 import static org.harbinger.wire.JsonText.ascii;
 import static org.harbinger.wire.JsonText.character;
+import static org.harbinger.wire.RowDigits.TOO_WIDE;
 
 import java.util.Arrays;
 import java.util.Objects;
@@ -13,18 +14,18 @@ import org.harbinger.api.Probabilities;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Reason;
-import org.harbinger.api.RowTile;
+import org.harbinger.api.RowCells;
 import org.harbinger.api.Rows;
 import org.harbinger.api.ValueEstimate;
 import org.harbinger.api.WireNames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one answer's rows as JSON objects or GeoJSON features, each with a comma after it. It copies runs of {@link TileText}, and
- * writes what depends on the query between them.
+ * Writes one answer's rows as JSON objects or GeoJSON features, each with a comma after it. A candidate's numbers come from
+ * {@link RowDigits}, and the few that are too wide for that are written one by one.
  */
 final class JsonRows {
-    private static final int MAX_ROW_BYTES = 896 + 2 * TileText.MOST_ID_BYTES;
+    private static final int MAX_ROW_BYTES = 896 + 2 * Names.MAX_ID_BYTES * JsonText.MAX_ESCAPE_BYTES;
     private static final int MAX_TEXTS_BYTES =
             512 + (Names.MAX_TEXT_BYTES + Attributes.MAX_BYTES) * JsonText.MAX_ESCAPE_BYTES;
 
@@ -40,6 +41,11 @@ final class JsonRows {
     private static final Literal VERIFIED_FOR = Literal.of(",\"verified_for_ms\":");
     private static final Literal PROBABILITY = Literal.of(",\"probability\":");
     private static final Literal AGE = Literal.of(",\"age_s\":");
+    private static final Literal LAT = Literal.of(",\"lat\":");
+    private static final Literal LON = Literal.of(",\"lon\":");
+    private static final Literal VALUE = Literal.of(",\"reading\":{\"value\":");
+    private static final Literal SEQ = Literal.of(",\"seq\":");
+    private static final Literal TAKEN_AT = Literal.of(",\"taken_at\":");
     private static final Literal DISTANCE = Literal.of(",\"distance_m\":");
     private static final Literal ALONG = Literal.of(",\"along_m\":");
     private static final Literal EXPECTED = Literal.of(",\"expected\":");
@@ -62,15 +68,21 @@ final class JsonRows {
     private static final int ATTRIBUTES_BIT = Field.ATTRIBUTES.bit();
     private static final int ESTIMATE_BITS = Field.EXPECTED.bit() | Field.LOW.bit() | Field.HIGH.bit();
 
+    private static final ThreadLocal<RowDigits> DIGITS = ThreadLocal.withInitial(RowDigits::new);
+
     private final boolean geo;
     private final int fieldBits;
-    private final Literal distance;
+    private final boolean along;
     private final int mostRowBytes;
-    private final TileText speller = new TileText();
+
+    /** How much of {@link #checked}'s id text is known to need no escapes. One test of it all costs less than one for each id. */
+    private int plainIdBytes;
+
+    private @Nullable Rows checked;
 
     JsonRows(boolean geo, Query query) {
         Projection shown = query.projection();
-        this.distance = query.area().measuresAlong() ? ALONG : DISTANCE;
+        this.along = query.area().measuresAlong();
         this.geo = geo;
         this.fieldBits = shown.fieldBits();
         this.mostRowBytes = MAX_ROW_BYTES + (shown.hasTexts() ? MAX_TEXTS_BYTES : 0);
@@ -90,14 +102,15 @@ final class JsonRows {
     int rejected(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes) {
         out.reserve(mostRowBytes);
         byte[] json = out.array();
+        long[] cells = rows.cells();
+        byte[] ids = checkedIds(rows);
         int lastStart = Math.min(untilBytes - 1, json.length - mostRowBytes);
         int at = out.size();
         int next = from;
         for (; next < to && at <= lastStart; next++) {
             int row = order[next];
-            RowTile tile = rows.tile(row);
-            at = id(json, ID.write(json, at), tile, rows.indexInTile(row), speller.of(tile));
-            at = probability(json, at, rows.probability(row));
+            at = id(json, ID.write(json, at), ids, cells, row);
+            at = probability(json, at, RowCells.probability(cells, row));
             at = END.write(
                     json,
                     shows(ESTIMATE_BITS | Projection.REJECTED_PLACES) ? placeAndEstimate(json, at, rows, row) : at);
@@ -108,10 +121,11 @@ final class JsonRows {
 
     /** The members that a rejected row has only when they are named. */
     private int placeAndEstimate(byte[] json, int start, Rows rows, int row) {
-        RowTile tile = rows.tile(row);
-        int at = shows(Projection.REJECTED_PLACES)
-                ? place(json, start, tile, rows.indexInTile(row), speller.of(tile))
-                : start;
+        int at = start;
+        if (shows(Projection.REJECTED_PLACES)) {
+            at = shows(LAT_BIT) ? degrees(json, LAT.write(json, at), rows.lat(row)) : at;
+            at = shows(LON_BIT) ? degrees(json, LON.write(json, at), rows.lon(row)) : at;
+        }
         return estimate(json, at, rows, row);
     }
 
@@ -119,60 +133,135 @@ final class JsonRows {
     int candidates(Bytes out, Rows rows, int[] order, int from, int to, int untilBytes, long arrivedNanos) {
         out.reserve(mostRowBytes);
         byte[] json = out.array();
+        long[] cells = rows.cells();
+        byte[] ids = checkedIds(rows);
         int lastStart = Math.min(untilBytes - 1, json.length - mostRowBytes);
         int at = out.size();
         int next = from;
-        for (; next < to && at <= lastStart; next++) {
-            at = candidate(json, at, rows, order[next], arrivedNanos);
+        RowDigits digits = DIGITS.get();
+        while (next < to && at <= lastStart) {
+            int count = Math.min(RowDigits.MOST_ROWS, to - next);
+            digits.convert(cells, order, next, count);
+            for (int n = 0; n < count && at <= lastStart; n++) {
+                int row = order[next++];
+                at = geo ? feature(json, at, rows, row, digits, n) : at;
+                at = label(json, id(json, ID.write(json, at), ids, cells, row), rows, row, arrivedNanos);
+                at = numbers(json, at, rows, row, digits, n);
+                at = shows(ESTIMATE_BITS) ? estimate(json, at, rows, row) : at;
+                at = shows(NAME_BIT | ATTRIBUTES_BIT) ? nameAndAttributes(json, at, rows, row) : at;
+                at = END.write(json, geo ? character(json, at, '}') : at);
+            }
         }
         out.resize(at);
         return next;
     }
 
-    private int candidate(byte[] json, int start, Rows rows, int row, long arrivedNanos) {
-        RowTile tile = rows.tile(row);
-        int index = rows.indexInTile(row);
-        byte[] text = speller.of(tile);
-        int at = geo ? feature(json, start, tile, index, text) : start;
-        at = id(json, ID.write(json, at), tile, index, text);
-        at = label(json, at, rows, row, arrivedNanos);
-        at = probability(json, at, rows.probability(row));
-        if (shows(AGE_S_BIT) && rows.ageSeconds(row) != Rows.NO_AGE) {
-            at = JsonText.integer(json, AGE.write(json, at), rows.ageSeconds(row));
+    /** The members from the probability to the reading, for the row that is {@code n}th in its batch. */
+    private int numbers(byte[] json, int start, Rows rows, int row, RowDigits digits, int n) {
+        long[] words = digits.words;
+        int first = n * RowDigits.WORDS;
+        int at = forecast(json, start, rows, row, words, first);
+        if (!geo && shows(LAT_BIT)) {
+            at = lat(json, LAT.write(json, at), rows, row, digits.lats, words[first + RowDigits.LAT]);
         }
-        at = geo ? at : place(json, at, tile, index, text);
-        double distanceMeters = rows.distanceMeters(row);
-        if (shows(DISTANCE_M_BIT) && !Double.isNaN(distanceMeters)) {
-            at = JsonText.twoPlaces(json, distance.write(json, at), (long) (distanceMeters * 100));
+        if (!geo && shows(LON_BIT)) {
+            at = lon(json, LON.write(json, at), rows, row, digits.lons, words[first + RowDigits.LON]);
         }
-        at = shows(READING_BIT) ? reading(json, at, tile, index, text) : at;
-        at = shows(ESTIMATE_BITS) ? estimate(json, at, rows, row) : at;
-        at = shows(NAME_BIT | ATTRIBUTES_BIT) ? nameAndAttributes(json, at, rows, row) : at;
-        return END.write(json, geo ? character(json, at, '}') : at);
+        at = shows(DISTANCE_M_BIT) ? distance(json, at, rows, row, words[first + RowDigits.DISTANCE]) : at;
+        return shows(READING_BIT) ? reading(json, at, rows, row, words, first, digits.day) : at;
     }
 
-    private static int id(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
-        return text == null
-                ? TileText.spellId(tile, index, json, at)
-                : TileText.copyId(text, TileText.layout(text, index), json, at);
+    private int forecast(byte[] json, int start, Rows rows, int row, long[] words, int first) {
+        long probability = words[first + RowDigits.PROBABILITY];
+        int at = shows(PROBABILITY_BIT) && isFraction(probability)
+                ? JsonText.fraction(json, PROBABILITY.write(json, start), probability, JsonText.CHANCE)
+                : probability(json, start, rows.probability(row));
+        if (!shows(AGE_S_BIT)) {
+            return at;
+        }
+        long age = words[first + RowDigits.AGE];
+        if (age != TOO_WIDE) {
+            return JsonText.whole(json, AGE.write(json, at), age);
+        }
+        return rows.ageSeconds(row) == Rows.NO_AGE
+                ? at
+                : JsonText.integer(json, AGE.write(json, at), rows.ageSeconds(row));
     }
 
-    private int place(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
-        return text == null
-                ? speller.spellPlace(tile, index, shows(LAT_BIT), shows(LON_BIT), json, at)
-                : TileText.copyPlace(text, TileText.layout(text, index), shows(LAT_BIT), shows(LON_BIT), json, at);
+    private static boolean isFraction(long word) {
+        return word != 0 && word != TOO_WIDE;
     }
 
-    private static int reading(byte[] json, int at, RowTile tile, int index, byte @Nullable [] text) {
-        return text == null
-                ? TileText.spellReading(tile, index, json, at)
-                : TileText.copyReading(text, TileText.layout(text, index), json, at);
+    private static int lat(byte[] json, int at, Rows rows, int row, Degrees stem, long word) {
+        return isFraction(word) ? stem.write(json, at, word) : degrees(json, at, rows.lat(row));
+    }
+
+    private static int lon(byte[] json, int at, Rows rows, int row, Degrees stem, long word) {
+        return isFraction(word) ? stem.write(json, at, word) : degrees(json, at, rows.lon(row));
+    }
+
+    private static int degrees(byte[] json, int at, double degrees) {
+        return JsonText.ninePlaces(json, at, (long) Math.rint(degrees * 1e9));
+    }
+
+    private int distance(byte[] json, int start, Rows rows, int row, long word) {
+        if (word == TOO_WIDE && Double.isNaN(rows.distanceMeters(row))) {
+            return start;
+        }
+        int at = along ? ALONG.write(json, start) : DISTANCE.write(json, start);
+        return word == TOO_WIDE
+                ? JsonText.fourPlaces(json, at, 100 * (long) (rows.distanceMeters(row) * 100))
+                : JsonText.decimal(json, at, word, JsonText.TWO_PLACES);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private byte[] checkedIds(Rows rows) {
+        if (rows != checked && rows.size() > 0) {
+            checked = rows;
+            int bytes = rows.idEnd(rows.size() - 1);
+            plainIdBytes = JsonText.isPlain(rows.idText(), 0, bytes) ? bytes : 0;
+        }
+        return rows.idText();
+    }
+
+    /** With its closing quote. */
+    private int id(byte[] json, int at, byte[] ids, long[] cells, int row) {
+        int from = RowCells.idStart(cells, row);
+        int to = RowCells.idEnd(cells, row);
+        return character(
+                json,
+                to <= plainIdBytes
+                        ? JsonText.plain(json, at, ids, from, to)
+                        : JsonText.escaped(json, at, ids, from, to),
+                '"');
+    }
+
+    private static int reading(byte[] json, int start, Rows rows, int row, long[] words, int first, JsonText.Day day) {
+        long seq = words[first + RowDigits.SEQ];
+        if (seq == 0) {
+            return start;
+        }
+        int at = VALUE.write(json, start);
+        long value = words[first + RowDigits.VALUE];
+        at = value == TOO_WIDE
+                ? JsonText.exact(json, at, rows.value(row))
+                : JsonText.decimal(json, at, value, JsonText.FOUR_PLACES);
+        at = SEQ.write(json, at);
+        at = seq == TOO_WIDE ? JsonText.integer(json, at, rows.seq(row)) : JsonText.whole(json, at, seq);
+        at = TAKEN_AT.write(json, at);
+        long clock = words[first + RowDigits.CLOCK];
+        at = clock == TOO_WIDE
+                ? JsonText.time(json, at, rows.takenAtMillis(row))
+                : day.write(json, at, clock, words[first + RowDigits.MILLIS]);
+        return character(json, at, '}');
     }
 
     /** A feature, up to its properties. */
-    private int feature(byte[] json, int start, RowTile tile, int index, byte @Nullable [] text) {
-        int at = id(json, FEATURE.write(json, start), tile, index, text);
-        at = speller.coordinates(tile, index, text, json, JsonText.raw(json, at, GEOMETRY));
+    private int feature(byte[] json, int start, Rows rows, int row, RowDigits digits, int n) {
+        int at = JsonText.raw(json, id(json, FEATURE.write(json, start), rows.idText(), rows.cells(), row), GEOMETRY);
+        at = lon(json, at, rows, row, digits.lons, digits.words[n * RowDigits.WORDS + RowDigits.LON]);
+        at = character(json, at, ',');
+        at = lat(json, at, rows, row, digits.lats, digits.words[n * RowDigits.WORDS + RowDigits.LAT]);
         return PROPERTIES.write(json, at);
     }
 

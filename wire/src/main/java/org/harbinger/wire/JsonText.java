@@ -5,14 +5,15 @@ import static org.harbinger.wire.Bytes.LONGS;
 
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes JSON values straight into an array, without allocating. Only answers use it: they hold millions of numbers
  * a second, and journal/http-and-formats.md has what a general-purpose generator costs.
  *
  * <p>Each method writes at a position and returns the next, which so stays in a register for a whole row. Text is
- * stored a word at a time and cut by arithmetic, since a branch on a number's length is mispredicted. The caller
+ * stored a word at a time and cut by arithmetic, since a branch on a number's length is mispredicted. Digits come from multiplications,
+ * several at once. A table of them would take fewer instructions, but each long answer evicts it from the cache. The caller
  * reserves the room, and {@link Literal#MOST_BYTES} to spare.
  */
 final class JsonText {
@@ -22,37 +23,45 @@ final class JsonText {
     private static final int FOUR_DIGITS = 10_000;
     private static final int EIGHT_DIGITS = 100_000_000;
     private static final int BILLION = 1_000_000_000;
-    private static final long MILLIS_PER_DAY = 86_400_000;
+    static final long MILLIS_PER_DAY = 86_400_000;
     private static final long LAST_MILLI_OF_9999 = 253_402_300_799_999L;
     private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
 
     // Forms for eight digits, which fill the places of the zeros.
     static final long ZEROS = Literal.of("00000000").first();
-    private static final long CHANCE = Literal.of("0.0000").first();
-    private static final long TWO_PLACES = Literal.of("0000.00").first();
+    static final long CHANCE = Literal.of("0.0000").first();
+    static final long TWO_PLACES = Literal.of("00000.00").first();
+    static final long FOUR_PLACES = Literal.of("000.0000").first();
     private static final long CLOCK = Literal.of("00:00:00").first();
     private static final long MILLIS = Literal.of(".000Z\"").first();
 
-    /** The four digits of each number, one in each byte, the first lowest. */
-    private static final int[] DIGITS = new int[FOUR_DIGITS];
+    /** A day in UTC, with its text from the opening quote to the T in two words. */
+    record Day(long startMillis, long first, long second) {
+        /** The day of a time, or the nearest that has a year of four digits. */
+        static Day holding(long unixMillis) {
+            long number = printable(unixMillis) / MILLIS_PER_DAY;
+            Day day = DAYS[(int) number % DAYS.length];
+            if (day == null || day.startMillis != number * MILLIS_PER_DAY) {
+                Literal text = Literal.of("\"" + LocalDate.ofEpochDay(number) + "T");
+                day = new Day(number * MILLIS_PER_DAY, text.first(), text.second());
+                DAYS[(int) number % DAYS.length] = day;
+            }
+            return day;
+        }
 
-    /** Each minute of a day, as the start of a {@link #CLOCK}. */
-    private static final long[] MINUTES = new long[24 * 60];
-
-    static {
-        Arrays.setAll(DIGITS, n -> n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24);
-        Arrays.setAll(MINUTES, n -> twoDigits(n / 60) | twoDigits(n % 60) << 24 | CLOCK);
-    }
-
-    private record Day(long startMillis, Literal text) {
-        static Day of(long unixMillis) {
-            long day = unixMillis / MILLIS_PER_DAY;
-            return new Day(day * MILLIS_PER_DAY, Literal.of("\"" + LocalDate.ofEpochDay(day) + "T"));
+        /** Writes a time of this day from its digits, which have the forms {@link #CLOCK} and {@link #MILLIS}. */
+        int write(byte[] out, int at, long clock, long millis) {
+            int dateBytes = "\"2027-01-04T".length();
+            LONGS.set(out, at, first);
+            LONGS.set(out, at + dateBytes + Long.BYTES, millis | MILLIS);
+            LONGS.set(out, at + Long.BYTES, second);
+            LONGS.set(out, at + dateBytes, clock | CLOCK);
+            return at + dateBytes + "00:00:00.000Z\"".length();
         }
     }
 
-    /** Nearly every time is today's. A thread that sees an older value only makes a new one. */
-    private static Day lastDay = Day.of(0);
+    /** Recently used days, by the low bits of their numbers. A thread that sees an older entry only makes a new one. */
+    private static final @Nullable Day[] DAYS = new Day[64];
 
     private JsonText() {}
 
@@ -72,22 +81,22 @@ final class JsonText {
 
     /** Writes what stands between a string's quotes. */
     static int escaped(byte[] out, int at, byte[] utf8, int from, int to) {
-        int length = to - from;
-        if (length < Integer.BYTES || length > Long.BYTES) {
-            System.arraycopy(utf8, from, out, at, length);
-            return isPlain(utf8, from, to) ? at + length : escapeEach(out, at, utf8, from, to);
-        }
-        // Two halves that may overlap, so that every length takes the same path.
-        long first = Integer.toUnsignedLong((int) INTS.get(utf8, from));
-        long last = Integer.toUnsignedLong((int) INTS.get(utf8, to - Integer.BYTES));
-        if (!isPlain(first | last << Integer.SIZE)) {
-            return escapeEach(out, at, utf8, from, to);
-        }
-        LONGS.set(out, at, first | last << ((length - Integer.BYTES) * Byte.SIZE));
-        return at + length;
+        return isPlain(utf8, from, to) ? plain(out, at, utf8, from, to) : escapeEach(out, at, utf8, from, to);
     }
 
-    private static boolean isPlain(byte[] utf8, int from, int to) {
+    /** Writes text that needs no escapes. Two words hold most ids, and moving them costs less than calling a routine. */
+    static int plain(byte[] out, int at, byte[] utf8, int from, int to) {
+        if (to - from <= 2 * Long.BYTES && from <= utf8.length - 2 * Long.BYTES) {
+            LONGS.set(out, at, (long) LONGS.get(utf8, from));
+            LONGS.set(out, at + Long.BYTES, (long) LONGS.get(utf8, from + Long.BYTES));
+        } else {
+            System.arraycopy(utf8, from, out, at, to - from);
+        }
+        return at + to - from;
+    }
+
+    /** Whether text of eight bytes or more needs no escapes. False for shorter text. */
+    static boolean isPlain(byte[] utf8, int from, int to) {
         int lastWord = to - Long.BYTES;
         for (int at = from; at < lastWord; at += Long.BYTES) {
             if (!isPlain((long) LONGS.get(utf8, at))) {
@@ -135,7 +144,7 @@ final class JsonText {
         if (value >= FOUR_DIGITS) {
             return longNatural(out, at, value);
         }
-        int digits = DIGITS[(int) value];
+        int digits = fourDigits((int) value);
         int leadingZeroBits = leadingZeroBits(digits);
         INTS.set(out, at, (digits | (int) ZEROS) >>> leadingZeroBits);
         return at + Integer.BYTES - (leadingZeroBits >> 3);
@@ -146,7 +155,7 @@ final class JsonText {
             return natural(out, start, value);
         }
         int at = natural(out, start, value / FOUR_DIGITS);
-        INTS.set(out, at, DIGITS[(int) (value % FOUR_DIGITS)] | (int) ZEROS);
+        INTS.set(out, at, fourDigits((int) (value % FOUR_DIGITS)) | (int) ZEROS);
         return at + Integer.BYTES;
     }
 
@@ -154,7 +163,7 @@ final class JsonText {
     static int fourPlaces(byte[] out, int start, long scaled) {
         long whole = Math.abs(scaled) / FOUR_DIGITS;
         int at = natural(out, sign(out, start, scaled), whole);
-        long afterPoint = (long) DIGITS[(int) (Math.abs(scaled) - whole * FOUR_DIGITS)] << Byte.SIZE;
+        long afterPoint = (long) fourDigits((int) (Math.abs(scaled) - whole * FOUR_DIGITS)) << Byte.SIZE;
         LONGS.set(out, at, afterPoint | ZEROS << Byte.SIZE | '.');
         return at + usedBytes(afterPoint);
     }
@@ -176,9 +185,49 @@ final class JsonText {
     }
 
     /** The digits of a number under a hundred million, one in each byte, the first lowest. */
-    static long eightDigits(int value) {
-        int high = (int) ((value * 3_518_437_209L) >>> 45); // Over ten thousand, with no test of the sign.
-        return DIGITS[high] | (long) DIGITS[value - high * FOUR_DIGITS] << Integer.SIZE;
+    private static long eightDigits(int value) {
+        return splitPairs(splitFours(splitEight(value)));
+    }
+
+    /** The same for a number under ten thousand. */
+    private static int fourDigits(int value) {
+        return (int) splitPairs(splitFours(value));
+    }
+
+    // Each step halves every lane of a word. The quotient goes into the low half of its lane, and the remainder into
+    // the high.
+
+    static long splitEight(long number) {
+        return (number << 32) - ((number * 3_518_437_209L) >>> 45) * ((10_000L << 32) - 1);
+    }
+
+    static long splitFours(long fours) {
+        return (fours << 16) - (((fours * 10_486) >>> 20) & 0x7F_0000_007FL) * ((100 << 16) - 1);
+    }
+
+    static long splitPairs(long pairs) {
+        return (pairs << 8) - (((pairs * 103) >>> 10) & 0xF_000F_000F_000FL) * ((10 << 8) - 1);
+    }
+
+    /** Writes eight digits with no leading zeros. */
+    static int whole(byte[] out, int at, long digits) {
+        int leadingZeroBits = Long.numberOfTrailingZeros(digits | Long.MIN_VALUE) & -Byte.SIZE;
+        LONGS.set(out, at, (digits | ZEROS) >>> leadingZeroBits);
+        return at + Long.BYTES - (leadingZeroBits >> 3);
+    }
+
+    /** Writes eight digits, which are not all zero, in a form and with no trailing zeros. */
+    static int fraction(byte[] out, int at, long digits, long form) {
+        LONGS.set(out, at, digits | form);
+        return at + usedBytes(digits);
+    }
+
+    /** Writes eight digits in a form with a point, and with neither leading nor trailing zeros. */
+    static int decimal(byte[] out, int at, long digits, long form) {
+        long units = Long.lowestOneBit(form ^ ZEROS) >>> Byte.SIZE;
+        int leadingZeroBits = Long.numberOfTrailingZeros(digits | units) & -Byte.SIZE;
+        LONGS.set(out, at, (digits | form) >>> leadingZeroBits);
+        return at + Long.BYTES - ((leadingZeroBits + Long.numberOfLeadingZeros(digits | units)) >> 3);
     }
 
     /** Writes ten thousandths from 0 to 1. */
@@ -186,22 +235,7 @@ final class JsonText {
         if (scaled <= 0 || scaled >= FOUR_DIGITS) {
             return fourPlaces(out, at, scaled);
         }
-        long digits = (long) DIGITS[scaled] << 16;
-        LONGS.set(out, at, digits | CHANCE);
-        return at + usedBytes(digits);
-    }
-
-    /** Writes hundredths. Up to 9999.99 they are one word. */
-    static int twoPlaces(byte[] out, int at, long scaled) {
-        if (scaled < 0 || scaled >= 100 * FOUR_DIGITS) {
-            return fourPlaces(out, at, 100 * scaled);
-        }
-        int whole = (int) ((scaled * 1_374_389_535L) >>> 37);
-        int digits = DIGITS[whole];
-        long afterPoint = twoDigits((int) scaled - 100 * whole) << Byte.SIZE;
-        int leadingZeroBits = leadingZeroBits(digits);
-        LONGS.set(out, at, (digits | afterPoint << Integer.SIZE | TWO_PLACES) >>> leadingZeroBits);
-        return at + Integer.BYTES - (leadingZeroBits >> 3) + usedBytes(afterPoint);
+        return fraction(out, at, (long) fourDigits(scaled) << 16, CHANCE);
     }
 
     /** Of four digits. The last is never one. */
@@ -225,23 +259,13 @@ final class JsonText {
 
     /** Writes an RFC 3339 time in UTC, to the millisecond, with its quotes. */
     static int time(byte[] out, int start, long unixMillis) {
-        long millis = unixMillis;
-        Day day = lastDay;
-        if (millis < day.startMillis || millis >= day.startMillis + MILLIS_PER_DAY) {
-            millis = Math.max(0, Math.min(unixMillis, LAST_MILLI_OF_9999));
-            day = Day.of(millis);
-            lastDay = day;
-        }
-        int ofDay = (int) (millis - day.startMillis);
-        int seconds = ofDay / 1000;
-        int minutes = ofDay / 60_000;
-        int at = day.text.write(out, start);
-        LONGS.set(out, at, MINUTES[minutes] | twoDigits(seconds - minutes * 60) << 48);
-        LONGS.set(out, at + Long.BYTES, DIGITS[ofDay - seconds * 1000] | MILLIS);
-        return at + "00:00:00.000Z\"".length();
+        Day day = Day.holding(unixMillis);
+        int millis = (int) (printable(unixMillis) - day.startMillis);
+        int clock = millis / 3_600_000 * 1_000_000 + millis / 60_000 % 60 * 1000 + millis / 1000 % 60;
+        return day.write(out, start, eightDigits(clock), fourDigits(millis % 1000));
     }
 
-    private static long twoDigits(int value) {
-        return (long) DIGITS[value] >>> 16;
+    private static long printable(long unixMillis) {
+        return Math.max(0, Math.min(unixMillis, LAST_MILLI_OF_9999));
     }
 }

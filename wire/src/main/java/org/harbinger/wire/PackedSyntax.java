@@ -9,7 +9,6 @@ import org.harbinger.api.Names;
 import org.harbinger.api.Probabilities;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Reason;
-import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 
 /**
@@ -69,19 +68,17 @@ final class PackedSyntax extends FramedSyntax {
 
     @Override
     void candidate(Bytes out, Rows rows, int row, long verifiedForMillis) {
-        RowTile tile = rows.tile(row);
-        int index = rows.indexInTile(row);
-        boolean hasReading = shown.has(Field.READING) && tile.seq(index) != 0;
-        long lat = billionths(tile.lat(index)) - baseLat;
-        long lon = billionths(tile.lon(index)) - baseLon;
-        long millis = tile.takenAtMillis(index) - baseMillis;
-        double value = tile.value(index);
+        boolean hasReading = shown.has(Field.READING) && rows.seq(row) != 0;
+        long lat = billionths(rows.lat(row)) - baseLat;
+        long lon = billionths(rows.lon(row)) - baseLon;
+        long millis = rows.takenAtMillis(row) - baseMillis;
+        double value = rows.value(row);
         long tenThousandths = (long) Math.rint(value * 1e4);
         boolean wide = !fits(lat)
                 || !fits(lon)
                 || (hasReading
                         && !(fits(millis)
-                                && fits(tile.seq(index))
+                                && fits(rows.seq(row))
                                 && fits(tenThousandths)
                                 && tenThousandths / 1e4 == value));
         int reason = rows.reason(row).ordinal() << REASON_SHIFT;
@@ -104,7 +101,7 @@ final class PackedSyntax extends FramedSyntax {
         }
         if (hasReading) {
             put(out, wide ? Double.doubleToRawLongBits(value) : tenThousandths, wide);
-            put(out, tile.seq(index), wide);
+            put(out, rows.seq(row), wide);
             put(out, millis, wide);
         }
         if (rows.label(row) == Label.VERIFIED_MATCH) {

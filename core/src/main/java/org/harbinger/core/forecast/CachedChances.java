@@ -55,11 +55,8 @@ final class CachedChances {
             }
             return;
         }
-        // Every search asks for the dates of the evidence next, and the waits for memory overlap if they start
-        // together.
-        latest.prefetch(slots, from, to);
         ChanceCache cache = cacheFor(Horizon.of(time));
-        LineTable table = cache.tableFor(edges, slots, from, to);
+        LineTable table = cache.tableFor(edges);
         for (int i = table.lookUp(slots, from, to, edges, time, out);
                 i < to;
                 i = table.lookUp(slots, i + 1, to, edges, time, out)) {

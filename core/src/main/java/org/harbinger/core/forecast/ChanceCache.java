@@ -24,14 +24,9 @@ final class ChanceCache {
         return new EdgeColumns(horizon, horizon.isPresent() ? () -> true : hasRoom);
     }
 
-    /** The table that serves some edges. It starts loading the lines of the slots that are about to be looked up. */
-    LineTable tableFor(Edges edges, int[] slots, int from, int to) {
+    LineTable tableFor(Edges edges) {
         EdgeColumns current = columns;
-        if (!current.admit(edges)) {
-            return sketches;
-        }
-        current.prefetch(slots, from, to, edges);
-        return current;
+        return current.admit(edges) ? current : sketches;
     }
 
     // The next three need the slot's lock.

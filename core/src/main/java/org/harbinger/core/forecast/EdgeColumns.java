@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.harbinger.api.Prefetch;
 import org.harbinger.core.search.ForecastTime;
 
 /**
@@ -87,18 +86,6 @@ final class EdgeColumns implements LineTable {
         boolean idle = Long.bitCount(askedLately) < edges.length;
         askedLately = 0;
         return idle;
-    }
-
-    /** Starts loading what {@link #lookUp} will need for some slots. */
-    void prefetch(int[] slots, int from, int to, Edges asked) {
-        int column = columnOf(asked.first());
-        long loaded = 0;
-        for (int i = from, step = Prefetch.step(to - from, Long.BYTES); i < to; i += step) {
-            long[] page = pages.of(slots[i]);
-            int index = SlotPages.indexInPage(slots[i]);
-            loaded += page.length < wordsThrough(column) ? 0 : page[index] + lineIn(page, column, index);
-        }
-        Prefetch.use(loaded);
     }
 
     /** The edges must have been {@linkplain #admit admitted}. */

@@ -3,7 +3,6 @@ package org.harbinger.core.forecast;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import org.harbinger.api.Prefetch;
 
 /** When each sensor's latest evidence dates from, and whether it is stuck. One thread writes; any reads, with no lock. */
 final class Latest {
@@ -33,16 +32,6 @@ final class Latest {
 
     private static long millisOf(long entry) {
         return entry == 0 ? Track.NEVER : (entry >> 1) - 1;
-    }
-
-    /** Starts loading the entries of some slots. */
-    void prefetch(int[] slots, int from, int to) {
-        long[] current = entries;
-        long loaded = 0;
-        for (int i = from, step = Prefetch.step(to - from, Long.BYTES); i < to; i += step) {
-            loaded += current[slots[i]];
-        }
-        Prefetch.use(loaded);
     }
 
     /** Gives both for each of some slots, from index 0 of the arrays. */

@@ -43,7 +43,10 @@ final class NamedSensors {
 
     /** How far along a route the named sensors are. Only a query with slack needs more than their order. */
     static List<Float> alongMeters(Query query, Scope scope) {
-        return IntStream.range(0, query.slackMeters() > 0 ? count(query, scope) : 0)
+        if (query.slackMeters() == 0) {
+            return List.of();
+        }
+        return IntStream.range(0, count(query, scope))
                 .mapToObj(i -> (float) scope.distancesMeters()[i])
                 .toList();
     }

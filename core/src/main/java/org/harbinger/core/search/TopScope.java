@@ -138,6 +138,7 @@ final class TopScope {
     }
 
     private int tieById(int comparison, Scope scope, int a, int b) {
-        return comparison != 0 ? comparison : table.compareIds(scope.slots[a], scope.slots[b]);
+        // A sort compares its pivot with itself, and loading an id costs two cache misses.
+        return comparison != 0 || a == b ? comparison : table.compareIds(scope.slots[a], scope.slots[b]);
     }
 }

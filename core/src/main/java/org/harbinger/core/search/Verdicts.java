@@ -1,7 +1,5 @@
 package org.harbinger.core.search;
 
-import static org.harbinger.core.search.SensorTile.has;
-
 import java.util.function.IntPredicate;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -9,25 +7,35 @@ import org.harbinger.api.Reading;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.table.RowReader;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TileVersions;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lays a query and the time over a scope's tiles and forecasts, to give each sensor its age and its label. Every mode's labels come
+ * Lays a query and the time over each {@link Batch} of a scope, to give each sensor its age and its label. Every mode's labels come
  * from here. A <em>verdict</em> is a label's ordinal, with the flags from {@link #FRESH} on above it.
  */
 final class Verdicts {
-    static final int LABEL_MASK = 0b11;
+    private static final int LABEL_MASK = 0b11;
     /** Its reading can verify. */
-    static final int FRESH = 0b100;
+    private static final int FRESH = 0b100;
     /** Its forecast may predict or reject it. */
-    static final int TRUSTED = 0b1000;
+    private static final int TRUSTED = 0b1000;
     /** Another replica may have shown a later reading of it. */
     private static final int DOUBTED = 0b10000;
 
+    private static final Label[] LABELS = Label.values();
+
+    /** With one of these flags, an age and a forecast may not be enough to give the label. */
+    private static final int UNUSUAL = SensorTable.REMOVED | SensorTable.FROZEN | SensorTable.OUT_OF_SERVICE;
+
+    final Batch batch = Batch.take();
+
+    private final RowReader sensors = batch.sensors;
     private final Forecasts forecasts;
     private final Query query;
     private final Scope scope;
-    private final TakenTiles tiles;
     private final @Nullable LeaderTimestamp timestamp;
     private final boolean onlyReadings;
     private final long limitMillis;
@@ -37,17 +45,10 @@ final class Verdicts {
     private final float leastPredicted;
     private final float leastNotRejected;
 
-    Verdicts(
-            Forecasts forecasts,
-            long limitMillis,
-            Query query,
-            Scope scope,
-            TakenTiles tiles,
-            @Nullable LeaderTimestamp timestamp) {
+    Verdicts(Forecasts forecasts, long limitMillis, Query query, Scope scope, @Nullable LeaderTimestamp timestamp) {
         this.forecasts = forecasts;
         this.query = query;
         this.scope = scope;
-        this.tiles = tiles;
         this.timestamp = timestamp;
         this.onlyReadings = ShardSearch.takesOnlyReadings(query);
         this.limitMillis = limitMillis;
@@ -57,34 +58,39 @@ final class Verdicts {
         this.leastNotRejected = timestamp == null ? Float.NEGATIVE_INFINITY : query.leastNotRejected();
     }
 
-    /** Sets the verdict and the age of each entry of the scope. */
-    void give() {
-        if (tiles.newestVersion() > scope.begunAtWrite) {
-            forecastChangedAgain();
+    /** Moves the batch on, and sets the verdict and the age of each of its sensors. False if the scope has no more. */
+    boolean giveNextBatch() {
+        if (!batch.advance(scope, forecasts.table(), forecasts.odds())) {
+            return false;
         }
-        for (int i = giveUsual(0); i < scope.size; i = giveUsual(i + 1)) {
-            giveOne(i);
+        forecastWrittenAgain();
+        for (int n = giveUsual(0); n < batch.size; n = giveUsual(n + 1)) {
+            giveOne(n);
         }
         IntPredicate doubted = scope.doubted;
-        for (int i = 0; doubted != null && i < scope.size; i++) {
-            if (doubted.test(scope.slots[i])) {
-                scope.verdicts[i] = (byte) (DOUBTED | Label.UNCHECKED.ordinal());
+        for (int n = 0; doubted != null && n < batch.size; n++) {
+            if (doubted.test(slot(n))) {
+                batch.verdicts[n] = (byte) (DOUBTED | Label.UNCHECKED.ordinal());
             }
         }
+        return true;
     }
 
-    /** A reading may have arrived after its sensor's forecast was made. */
-    private void forecastChangedAgain() {
-        for (int i = 0; i < scope.size; i++) {
-            if (tiles.at(scope.positions[i]).version > scope.begunAtWrite) {
-                forecasts.make(query.range(), scope, i, i + 1);
+    /** The batch may have a reading that arrived after its sensor's forecast was made. */
+    private void forecastWrittenAgain() {
+        TileVersions versions = forecasts.table().tileVersions();
+        if (versions.anyWrittenSince(scope.begunAtWrite)) {
+            for (int i = batch.first; i < batch.first + batch.size; i++) {
+                if (versions.mayBeWrittenSince(scope.begunAtWrite, scope.slots[i])) {
+                    forecasts.make(query.range(), scope, i, i + 1);
+                }
             }
         }
     }
 
     /**
-     * Does what {@link #giveOne} would for the entries whose evidence is sound, too old to verify and young enough to trust. It
-     * returns the first other entry. Nearly all are such, and a call in this loop would make the compiled code load every field again
+     * Does what {@link #giveOne} would for the sensors whose evidence is sound, too old to verify and young enough to trust. It
+     * returns the first other sensor. Nearly all are such, and a call in this loop would make the compiled code load every field again
      * for each of them.
      */
     private int giveUsual(int from) {
@@ -94,78 +100,83 @@ final class Verdicts {
         long nowMillis = scope.time.nowMillis();
         long skewedTick = timestamp.tickMillis() - EvidenceAge.SKEW_MILLIS;
         long coveredFromTick = timestamp.earliestTickWithin(Long.MAX_VALUE);
-        int[] positions = scope.positions;
         float[] probabilities = scope.probabilities;
-        int[] agesSeconds = scope.agesSeconds;
-        byte[] verdicts = scope.verdicts;
-        int size = scope.size;
-        for (int i = from; i < size; i++) {
-            SensorTile tile = tiles.at(positions[i]);
-            int n = SensorTile.indexOf(positions[i]);
-            long sentTick = tile.sentTickMillis(n);
-            long byWallMillis = nowMillis - tile.readMillis(n);
+        long[] readMillis = batch.readMillis;
+        boolean[] stuck = batch.stuck;
+        int[] agesSeconds = batch.agesSeconds;
+        byte[] verdicts = batch.verdicts;
+        int first = batch.first;
+        int size = batch.size;
+        for (int n = from; n < size; n++) {
+            long sentTick = sensors.sentTickMillis(n);
+            long byWallMillis = nowMillis - readMillis[n];
             long byTickMillis = (skewedTick - sentTick) & (-sentTick >> 63); // Or 0, if it has no tick.
-            long ageMillis = Math.max(byWallMillis, byTickMillis);
-            if (has(tile.unusual, n) || byWallMillis < 0 || sentTick >= coveredFromTick || ageMillis > limitMillis) {
-                return i;
+            if (sensors.has(n, UNUSUAL)
+                    || isSilent(n)
+                    || stuck[n]
+                    || sentTick >= coveredFromTick
+                    || byWallMillis < 0
+                    || byWallMillis < byTickMillis
+                    || byWallMillis > limitMillis) {
+                return n;
             }
-            agesSeconds[i] = (int) (ageMillis / 1000);
-            verdicts[i] = (byte) (TRUSTED | labelOf(probabilities[i]));
+            agesSeconds[n] = (int) (byWallMillis / 1000);
+            verdicts[n] = (byte) (TRUSTED | labelOf(probabilities[first + n]));
         }
         return size;
     }
 
-    private void giveOne(int i) {
-        SensorTile tile = tiles.at(scope.positions[i]);
-        int n = SensorTile.indexOf(scope.positions[i]);
-        if (has(tile.removed, n) && wasRetired(i)) {
+    private void giveOne(int n) {
+        int i = batch.first + n;
+        if (sensors.has(n, SensorTable.REMOVED) && wasRetired(n)) {
             // A listing still holds its place, but its sensor's later readings have gone elsewhere.
             scope.probabilities[i] = Float.NaN;
-            scope.agesSeconds[i] = Rows.NO_AGE;
-            scope.verdicts[i] = (byte) Label.UNCHECKED.ordinal();
+            batch.agesSeconds[n] = Rows.NO_AGE;
+            batch.verdicts[n] = (byte) Label.UNCHECKED.ordinal();
             return;
         }
-        long ageMillis = ageMillis(tile, n);
-        if (isYoungOnlyByTick(tile, n, ageMillis)) {
+        long ageMillis = ageMillis(n);
+        if (isYoungOnlyByTick(n, ageMillis)) {
             scope.probabilities[i] =
-                    ServiceOdds.heldTo(query.range().contains(tile.rows.value(n)), ageMillis, scope.probabilities[i]);
+                    ServiceOdds.heldTo(query.range().contains(sensors.value(n)), ageMillis, scope.probabilities[i]);
         }
-        scope.agesSeconds[i] = ageMillis == EvidenceAge.UNKNOWN_MILLIS
+        batch.agesSeconds[n] = ageMillis == EvidenceAge.UNKNOWN_MILLIS
                 ? Rows.NO_AGE
                 : (int) Math.min(Integer.MAX_VALUE, ageMillis / 1000);
-        scope.verdicts[i] = (byte) verdict(tile, n, ageMillis, scope.probabilities[i]);
+        batch.verdicts[n] = (byte) verdict(n, ageMillis);
     }
 
-    private long ageMillis(SensorTile tile, int n) {
+    private long ageMillis(int n) {
         // From long ago every date is in the future, and so gives no age.
         long nowMillis = scope.timeInDoubt ? -EvidenceAge.UNKNOWN_MILLIS : scope.time.nowMillis();
-        return EvidenceAge.ageMillis(
-                tile.readMillis(n), nowMillis, has(tile.newerThanReading, n) ? 0 : tile.sentTickMillis(n), timestamp);
+        // The reading's tick does not date evidence that is newer than the reading.
+        long sentTick = batch.readMillis[n] > sensors.takenAtMillis(n) ? 0 : sensors.sentTickMillis(n);
+        return EvidenceAge.ageMillis(batch.readMillis[n], nowMillis, sentTick, timestamp);
     }
 
     /** Whether the leader's clock shows a reading of a moment ago, which the forecast missed because it went by the wall clock. */
-    private boolean isYoungOnlyByTick(SensorTile tile, int n, long ageMillis) {
+    private boolean isYoungOnlyByTick(int n, long ageMillis) {
         return ageMillis <= ServiceOdds.MOMENT_MILLIS
-                && Math.abs(scope.time.nowMillis() - tile.readMillis(n)) > ageMillis + EvidenceAge.SKEW_MILLIS
-                && tile.readMillis(n) == tile.rows.takenAtMillis(n)
-                && !has(tile.markedOut | tile.answeredOut, n)
+                && Math.abs(scope.time.nowMillis() - batch.readMillis[n]) > ageMillis + EvidenceAge.SKEW_MILLIS
+                && batch.readMillis[n] == sensors.takenAtMillis(n)
+                && !sensors.has(n, SensorTable.OUT_OF_SERVICE)
                 && scope.time.isNow();
     }
 
     /** A slot that is retired during the search still holds all that was known at a moment of it. */
-    private boolean wasRetired(int i) {
-        return forecasts.table().removedChange(scope.slots[i]) <= scope.begunAtChange;
+    private boolean wasRetired(int n) {
+        return forecasts.table().removedChange(slot(n)) <= scope.begunAtChange;
     }
 
-    private int verdict(SensorTile tile, int n, long ageMillis, float probability) {
-        boolean fresh = isNewEnoughToVerify(tile, n) && !has(tile.stuck, n);
-        if (fresh && query.range().contains(tile.rows.value(n))) {
+    private int verdict(int n, long ageMillis) {
+        boolean fresh = isNewEnoughToVerify(n) && !batch.stuck[n];
+        if (fresh && query.range().contains(sensors.value(n))) {
             return FRESH | TRUSTED | Label.VERIFIED_MATCH.ordinal();
         }
-        if (!fresh && !isTrusted(tile, n, ageMillis)) {
+        if (!fresh && !mayTrustForecast(n, ageMillis)) {
             return Label.UNCHECKED.ordinal();
         }
-        return (fresh ? FRESH : 0) | TRUSTED | labelOf(probability);
+        return (fresh ? FRESH : 0) | TRUSTED | labelOf(probability(n));
     }
 
     /** This is {@link Query#labelFor} with no branch, since labels are as good as random. */
@@ -175,61 +186,90 @@ final class Verdicts {
                 + (probability < leastNotRejected ? 1 : 0);
     }
 
-    private boolean isNewEnoughToVerify(SensorTile tile, int n) {
-        return tile.sentTickMillis(n) >= freshFromTick;
+    private boolean isNewEnoughToVerify(int n) {
+        return sensors.sentTickMillis(n) >= freshFromTick;
     }
 
-    /** Whether the forecast of a sensor with no fresh reading may label it. Only the operator's setting never ages. */
-    private boolean isTrusted(SensorTile tile, int n, long ageMillis) {
-        if (has(tile.markedOut, n)) {
+    private boolean isSilent(int n) {
+        return sensors.misses(n) >= EvidenceAge.SILENT_MISSES;
+    }
+
+    /** Whether the forecast of a sensor with no fresh reading may label it. Only the operator's "out of service" never ages. */
+    private boolean mayTrustForecast(int n, long ageMillis) {
+        if (sensors.has(n, SensorTable.MARKED_OUT)) {
             return true;
         }
-        if (ageMillis > limitMillis || has(tile.frozen, n)) {
+        if (ageMillis > limitMillis || sensors.has(n, SensorTable.FROZEN)) {
             return false;
         }
-        if (has(tile.answeredOut, n)) {
+        if (sensors.has(n, SensorTable.ANSWERED_OUT)) {
             return !onlyReadings || ageMillis <= Reading.VERIFIED_NANOS / 1_000_000;
         }
-        return !onlyReadings && !has(tile.stuck | tile.silent, n);
+        return !onlyReadings && !batch.stuck[n] && !isSilent(n);
     }
 
-    boolean isDoubted(int i) {
-        return (scope.verdicts[i] & DOUBTED) != 0;
+    private int slot(int n) {
+        return scope.slots[batch.first + n];
     }
 
-    /** When a verified entry stops being so. */
-    long verifiedUntilNanos(int i, LeaderTimestamp time) {
-        long sentTick = tiles.at(scope.positions[i]).sentTickMillis(SensorTile.indexOf(scope.positions[i]));
+    float probability(int n) {
+        return scope.probabilities[batch.first + n];
+    }
+
+    Label label(int n) {
+        return LABELS[batch.verdicts[n] & LABEL_MASK];
+    }
+
+    boolean isTrusted(int n) {
+        return (batch.verdicts[n] & TRUSTED) != 0;
+    }
+
+    boolean isDoubted(int n) {
+        return (batch.verdicts[n] & DOUBTED) != 0;
+    }
+
+    /** Whether {@code top} takes a sensor as a match: by a fresh reading if it has one, and otherwise by its forecast. */
+    boolean isMatch(int n) {
+        return (batch.verdicts[n] & FRESH) != 0
+                ? label(n) == Label.VERIFIED_MATCH
+                : ShardSearch.isLikely(query, probability(n));
+    }
+
+    /** See {@link LateMatches}. */
+    boolean isLate(int n) {
+        return label(n) == Label.UNCHECKED && timestamp != null && LateMatches.isLate(query, reason(n, timestamp));
+    }
+
+    /** When a verified sensor stops being so. */
+    long verifiedUntilNanos(int n, LeaderTimestamp time) {
         long shorterNanos = Math.max(0, Reading.VERIFIED_NANOS - limitMillis * 1_000_000);
-        return time.untilNanos(sentTick) - shorterNanos;
+        return time.untilNanos(sensors.sentTickMillis(n)) - shorterNanos;
     }
 
-    /** Why an entry is unchecked, as far as any replica can tell. The coordinator overrides it where the leader refused a read. */
-    Reason reason(int i, LeaderTimestamp time) {
-        if (isDoubted(i)) {
+    /** Why a sensor is unchecked, as far as any replica can tell. The coordinator overrides it where the leader refused a read. */
+    Reason reason(int n, LeaderTimestamp time) {
+        if (isDoubted(n)) {
             return Reason.NOT_WAITED;
         }
-        SensorTile tile = tiles.at(scope.positions[i]);
-        int n = SensorTile.indexOf(scope.positions[i]);
-        if (has(tile.unanswered, n)) {
+        if (sensors.misses(n) > 0 || sensors.has(n, SensorTable.CUT_OFF)) {
             return Reason.NO_REPLY;
         }
-        Reason refusal = scope.refusals.get(scope.slots[i]);
+        Reason refusal = scope.refusals.get(slot(n));
         if (refusal != null) {
             return refusal;
         }
-        if (Float.isNaN(scope.probabilities[i])) {
+        if (Float.isNaN(probability(n))) {
             return Reason.NO_MODEL;
         }
-        if (has(tile.paused, n) || !Ledger.allows(tile.fullAtMillis(n), time.tickMillis())) {
+        if (sensors.has(n, SensorTable.PAUSED) || !Ledger.allows(sensors.fullAtMillis(n), time.tickMillis())) {
             return Reason.BUDGET;
         }
         // To a query that takes only verified matches, any reading that cannot verify is too old.
-        boolean wanted = query.confidence() == 1 ? !isNewEnoughToVerify(tile, n) : ageMillis(tile, n) > limitMillis;
-        if (wanted && Ledger.isResting(tile.sentTickMillis(n), time.tickMillis())) {
+        boolean wanted = query.confidence() == 1 ? !isNewEnoughToVerify(n) : ageMillis(n) > limitMillis;
+        if (wanted && Ledger.isResting(sensors.sentTickMillis(n), time.tickMillis())) {
             return Reason.BUDGET;
         }
-        boolean unwaited = wanted || query.waitMillis() == 0 || has(tile.charged, n);
+        boolean unwaited = wanted || query.waitMillis() == 0 || sensors.has(n, SensorTable.CHARGED);
         return unwaited ? Reason.NOT_WAITED : Reason.NOT_WORTH_A_READ;
     }
 }

@@ -3,6 +3,7 @@ package org.harbinger.core.table;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import org.harbinger.api.RowCells;
 
 /**
  * How a table's sensors lie in memory. One thread writes; any thread may read.
@@ -20,15 +21,15 @@ record Columns(
     /** The lock's count in the high half; misses, flags and budget in the low. */
     static final int STATE = 0;
 
-    static final int LAT = 1;
-    static final int LON = 2;
-    static final int VALUE = 3;
-    static final int SEQ = 4;
-    static final int TAKEN_AT = 5;
-    static final int SENT_TICK = 6;
-    static final int FULL_AT = 7;
+    static final int SENT_TICK = 1;
+    static final int FULL_AT = 2;
+    static final int LAT = RowCells.LAT;
+    static final int LON = RowCells.LON;
+    static final int VALUE = RowCells.VALUE;
+    static final int SEQ = RowCells.SEQ;
+    static final int TAKEN_AT = RowCells.TAKEN_AT;
+    static final int STRIDE = RowCells.STRIDE;
 
-    static final int STRIDE = 8;
     private static final long LOCK_UNIT = 1L << 32;
     private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -105,35 +106,19 @@ record Columns(
         return ((long) CELL.getAcquire(hot, slot * STRIDE + STATE) & SensorTable.REMOVED) != 0;
     }
 
-    /** Copies the lines of some slots. All of a line but its ledger is as of one moment. A frozen or removed slot shows no reading. */
-    long[] copyLines(int firstSlot, int count) {
-        long[] out = new long[count * STRIDE];
-        long[] lines = hot;
-        for (int i = 0; i < count; i++) {
-            int at = (firstSlot + i) * STRIDE;
-            int copy = i * STRIDE;
-            while (!copyLine(lines, at, out, copy)) {
-                Thread.onSpinWait();
-            }
-            if ((out[copy + STATE] & (SensorTable.FROZEN | SensorTable.REMOVED)) != 0) {
-                Arrays.fill(out, copy + VALUE, copy + FULL_AT, 0);
-            }
+    /** Copies a slot's line under its lock, to the {@code line}th place in an array. All but its ledger is as of one moment. */
+    void copyLine(int slot, long[] out, int line) {
+        while (!tryToCopy(slot * STRIDE, out, line * STRIDE)) {
+            Thread.onSpinWait();
         }
-        return out;
     }
 
     /** False if the line was being written. */
-    private static boolean copyLine(long[] lines, int at, long[] out, int copy) {
-        long state = (long) CELL.getAcquire(lines, at + STATE);
+    private boolean tryToCopy(int at, long[] out, int copy) {
+        long state = (long) CELL.getAcquire(hot, at + STATE);
+        System.arraycopy(hot, at, out, copy, STRIDE);
         out[copy + STATE] = state;
-        out[copy + SENT_TICK] = lines[at + SENT_TICK];
-        out[copy + FULL_AT] = lines[at + FULL_AT];
-        out[copy + LAT] = lines[at + LAT];
-        out[copy + LON] = lines[at + LON];
-        out[copy + VALUE] = lines[at + VALUE];
-        out[copy + SEQ] = lines[at + SEQ];
-        out[copy + TAKEN_AT] = lines[at + TAKEN_AT];
         VarHandle.loadLoadFence();
-        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(lines, at + STATE);
+        return (state & LOCK_UNIT) == 0 && state == (long) CELL.getOpaque(hot, at + STATE);
     }
 }

@@ -11,7 +11,6 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Area;
-import org.harbinger.api.RowTile;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.junit.jupiter.api.Test;
@@ -88,11 +87,11 @@ class SensorTableTest {
             }
         });
         int torn = 0;
+        RowReader reader = new RowReader();
         while (writer.isAlive()) {
-            RowReader reader = table.read(slot, 1);
-            RowTile rows = reader.toTile(() -> {});
+            reader.read(table, new int[] {slot}, 0, 1);
             long tick = reader.sentTickMillis(0);
-            torn += tick == rows.seq(0) && tick == rows.takenAtMillis(0) && tick == (long) rows.value(0) ? 0 : 1;
+            torn += tick == reader.seq(0) && tick == reader.takenAtMillis(0) && tick == (long) reader.value(0) ? 0 : 1;
         }
         writer.join();
         assertThat(torn).isZero();

@@ -1,5 +1,7 @@
 package org.harbinger.index.search;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -86,11 +88,22 @@ record Parts(List<ShardPart> all) {
         return merged;
     }
 
-    /** As {@link #rows}, when the parts' own will not be used again. */
+    /** As {@link #rows}, in any order, when the parts' own will not be used again. The largest part often has room for the rest. */
     Rows takeRows() {
-        Rows merged = rows();
-        if (all.size() > 1) {
-            all.forEach(part -> SpareRows.giveBack(part.rows()));
+        if (all.size() <= 1) {
+            return rows();
+        }
+        List<Rows> bySize = new ArrayList<>(all.size());
+        int size = 0;
+        for (ShardPart part : all) {
+            bySize.add(part.rows());
+            size += part.rows().size();
+        }
+        bySize.sort(Comparator.comparingInt(Rows::size).reversed());
+        Rows merged = bySize.getFirst().capacity() >= size ? bySize.removeFirst() : SpareRows.take(size);
+        for (Rows rows : bySize) {
+            merged.addAll(rows);
+            SpareRows.giveBack(rows);
         }
         return merged;
     }

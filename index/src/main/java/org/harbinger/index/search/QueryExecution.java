@@ -213,11 +213,6 @@ final class QueryExecution implements FairQueue.Step {
         }
     }
 
-    /** Whether its rows, with so many bytes more, would take at most a quarter of what it may hold. */
-    boolean hasRoomToSpareFor(long moreBytes) {
-        return heldBytes + moreBytes <= job.mostBytes() / 4;
-    }
-
     /** The parts so far will not be used. */
     void forgetRows() {
         job.release(heldBytes);

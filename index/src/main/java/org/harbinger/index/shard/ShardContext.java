@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.core.search.TileCache;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
@@ -39,7 +38,6 @@ public final class ShardContext {
     private final BooleanSupplier shortOfHeap;
     private final ShiftAlerts alerts;
     private final DemandGossip demand;
-    private final TileCache tiles;
     private final AtomicBoolean compacting = new AtomicBoolean();
 
     public ShardContext(
@@ -60,7 +58,6 @@ public final class ShardContext {
         this.shortOfHeap = shortOfHeap;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
         this.demand = new DemandGossip(rpc, replicas, topology, leaders::batched);
-        this.tiles = new TileCache(TileCache.limitBytesFor(host.heapBytes()));
     }
 
     Host host() {
@@ -89,10 +86,6 @@ public final class ShardContext {
 
     DemandGossip demand() {
         return demand;
-    }
-
-    public TileCache tiles() {
-        return tiles;
     }
 
     boolean isShortOfHeap() {

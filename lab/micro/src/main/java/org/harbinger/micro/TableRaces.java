@@ -6,7 +6,6 @@ import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Area;
-import org.harbinger.api.RowTile;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.NarrowColumn;
@@ -25,6 +24,7 @@ public final class TableRaces {
     private static final Shape EVERYWHERE = Shape.of(Area.EVERYWHERE);
     private static final Sensor HERE = Sensor.of("here", "k", "g", 1, 1);
     private static final Sensor MOVED = Sensor.of("here", "k", "g", 2, 2);
+    private static final ThreadLocal<RowReader> READER = ThreadLocal.withInitial(RowReader::new);
 
     private TableRaces() {}
 
@@ -52,11 +52,11 @@ public final class TableRaces {
 
         @Actor
         public void read(JJJJ_Result seen) {
-            RowReader sensor = table.read(0, 1);
-            RowTile rows = sensor.toTile(() -> {});
-            seen.r1 = (long) rows.value(0);
-            seen.r2 = rows.seq(0);
-            seen.r3 = rows.takenAtMillis(0);
+            RowReader sensor = READER.get();
+            sensor.read(table, new int[1], 0, 1);
+            seen.r1 = (long) sensor.value(0);
+            seen.r2 = sensor.seq(0);
+            seen.r3 = sensor.takenAtMillis(0);
             seen.r4 = sensor.sentTickMillis(0);
         }
     }

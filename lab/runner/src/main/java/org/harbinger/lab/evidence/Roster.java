@@ -13,7 +13,6 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
-import org.harbinger.api.RowTile;
 import org.harbinger.api.Rows;
 
 /**
@@ -71,11 +70,7 @@ public final class Roster {
     /** The index of each row's sensor, or -1 for an id that the city does not have. */
     public int[] resolve(Rows rows) {
         int[] indexes = new int[rows.size()];
-        Arrays.setAll(indexes, row -> {
-            RowTile tile = rows.tile(row);
-            int index = rows.indexInTile(row);
-            return sensors.indexOf(tile.idText(), tile.idStart(index), tile.idEnd(index));
-        });
+        Arrays.setAll(indexes, row -> sensors.indexOf(rows.idText(), rows.idStart(row), rows.idEnd(row)));
         return indexes;
     }
 

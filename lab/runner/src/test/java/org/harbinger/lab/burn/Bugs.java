@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.api.Rows;
+import org.harbinger.api.RowCells;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.api.failover.Call;
 import org.harbinger.api.failover.Caller;
@@ -205,13 +205,9 @@ public final class Bugs {
 
     /** Evidence is shown as half as old as it is. */
     public static final class AgeHalved {
-        @Replaces(call = "Rows.withoutSparseTiles", in = "core.search.Labeller")
-        public static Rows finish(Rows rows) {
-            for (int row = 0; row < rows.size(); row++) {
-                int ageSeconds = rows.ageSeconds(row);
-                rows.setAgeSeconds(row, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
-            }
-            return rows.withoutSparseTiles();
+        @Replaces(call = "RowCells.setForecast", in = "core.search.Labeller")
+        public static void set(long[] cells, int row, float probability, int ageSeconds) {
+            RowCells.setForecast(cells, row, probability, ageSeconds > 0 ? ageSeconds / 2 : ageSeconds);
         }
 
         private AgeHalved() {}

@@ -22,6 +22,9 @@ public enum Drill implements Supplier<Map<String, Long>> {
     /** No faults: queries press on readings as they age, and on the edges between shards. */
     CALM(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)),
 
+    /** Many readings contradict the forecasts that were made before them. */
+    STORM(Duration.ofMinutes(1), new Event.Surge(0, 10, 60_000), new Event.Storm(5_000, 200, 5_000, 120_000)),
+
     /** Half of the queries come to a server that hands them on, and servers pause with answers on their way. */
     RELAYS(Duration.ofMinutes(1), new Event.Surge(0, 20, 60_000)) {
         @Override

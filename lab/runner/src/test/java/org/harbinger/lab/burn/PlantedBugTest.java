@@ -29,8 +29,8 @@ class PlantedBugTest {
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.EndlessLease.class, Drill.CUT_OFF, "monotonic"),
                 arguments(Bugs.StaleRead.class, Drill.CUT_OFF, "monotonic"),
-                arguments(TileRaces.StaleTile.class, Drill.CALM, "monotonic"),
-                arguments(TileRaces.VersionRaisedTooSoon.class, Drill.CALM, "labels"),
+                arguments(SearchRaces.StaleRows.class, Drill.CALM, "monotonic"),
+                arguments(SearchRaces.WritesUnnoticed.class, Drill.STORM, "labels"),
                 arguments(Bugs.PushNumbersForgotten.class, Drill.UPLINKS, "monotonic"),
                 arguments(Bugs.PushAcknowledgedAndDropped.class, Drill.UPLINKS, "durability"),
                 arguments(WatchBugs.WritesPassedOver.class, Drill.WATCHES, "completeness"),
@@ -68,8 +68,8 @@ class PlantedBugTest {
     }
 
     @Test
-    void theProductKeepsEveryPromiseWhenSearchesRunInsideWrites() throws ReflectiveOperationException {
-        assertThat(violationsWith(TileRaces.Preempted.class, Drill.CALM).values())
+    void theProductKeepsEveryPromiseWhenWritesFallInsideSearches() throws ReflectiveOperationException {
+        assertThat(violationsWith(SearchRaces.Preempted.class, Drill.STORM).values())
                 .containsOnly(0L);
     }
 

@@ -6,9 +6,9 @@ import org.harbinger.core.geo.Shape;
  * The slots that a search has yet to measure, with their places in arrays of their own. Loading a run of places waits
  * for memory once and not for each, and the compiler turns the loop that measures them into vector instructions.
  */
-final class Tile {
+final class PlaceBatch {
     private static final int SLOTS = 128;
-    private static final ThreadLocal<Tile> OWN = ThreadLocal.withInitial(Tile::new);
+    private static final ThreadLocal<PlaceBatch> OWN = ThreadLocal.withInitial(PlaceBatch::new);
 
     private final int[] slots = new int[SLOTS];
     private final double[] lats = new double[SLOTS];
@@ -17,12 +17,12 @@ final class Tile {
     private int size;
     private boolean allNear;
 
-    /** This thread's tile, emptied. {@code allNear} tells that every slot to come is {@linkplain Shape#isNear near}. */
-    static Tile take(boolean allNear) {
-        Tile tile = OWN.get();
-        tile.size = 0;
-        tile.allNear = allNear;
-        return tile;
+    /** This thread's batch, emptied. {@code allNear} tells that every slot to come is {@linkplain Shape#isNear near}. */
+    static PlaceBatch take(boolean allNear) {
+        PlaceBatch batch = OWN.get();
+        batch.size = 0;
+        batch.allNear = allNear;
+        return batch;
     }
 
     /** Adds a run of slots, and passes them on whenever it is full. */

@@ -1,6 +1,5 @@
 package org.harbinger.micro;
 
-import org.harbinger.core.search.ForecastTime;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -8,8 +7,9 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
-import org.harbinger.api.RowTile;
+import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.core.table.SensorTable;
@@ -18,15 +18,14 @@ import org.openjdk.jcstress.annotations.Arbiter;
 import org.openjdk.jcstress.annotations.JCStressTest;
 import org.openjdk.jcstress.annotations.Outcome;
 import org.openjdk.jcstress.annotations.State;
-import org.openjdk.jcstress.infra.results.I_Result;
 import org.openjdk.jcstress.infra.results.JJ_Result;
 
-/** What searches may see of the tiles that they share, while the table's writer is at work. */
-public final class TileRaces {
+/** What searches may see while the table's writer is at work. */
+public final class SearchRaces {
     private static final Query ALL = Query.of("k", Area.EVERYWHERE, Range.atLeast(0), Mode.RELIABLE);
     private static final ThreadLocal<Scope> SCOPE = ThreadLocal.withInitial(Scope::new);
 
-    private TileRaces() {}
+    private SearchRaces() {}
 
     /** A shard of one sensor, whose reading has the number 1. */
     private static final class Shard implements ShardSearch.Odds {
@@ -42,13 +41,20 @@ public final class TileRaces {
             table.setReading(0, 2, 2, 2, 2);
         }
 
-        long searchSeq() {
+        Rows search() {
             search.scope(ALL, Town.NOW_MILLIS, SCOPE.get());
-            return search.label(ALL, SCOPE.get(), Town.TIMESTAMP).seq(0);
+            return search.label(ALL, SCOPE.get(), Town.TIMESTAMP);
         }
 
+        long searchSeq() {
+            return search().seq(0);
+        }
+
+        /** A "chance" that tells which reading it rests on. */
         @Override
-        public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {}
+        public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
+            out[0] = table.seq(0);
+        }
 
         @Override
         public long lastReadMillis(int slot) {
@@ -66,9 +72,9 @@ public final class TileRaces {
             id = {"1, 2", "2, 2"},
             expect = ACCEPTABLE,
             desc = "Once the write is over, searches see it")
-    @Outcome(expect = FORBIDDEN, desc = "A tile that was built during the write hides it")
+    @Outcome(expect = FORBIDDEN, desc = "A search that ran during the write hides it")
     @State
-    public static class ATileNeverOutlivesAWrite {
+    public static class NoSearchHidesAWrite {
         private final Shard shard = new Shard();
 
         @Actor
@@ -77,7 +83,7 @@ public final class TileRaces {
         }
 
         @Actor
-        public void build(JJ_Result seen) {
+        public void search(JJ_Result seen) {
             seen.r1 = shard.searchSeq();
         }
 
@@ -92,7 +98,7 @@ public final class TileRaces {
             id = {"1, 1", "1, 2", "2, 2"},
             expect = ACCEPTABLE,
             desc = "The number stays or rises")
-    @Outcome(expect = FORBIDDEN, desc = "Another search's older tile took the place of a newer one")
+    @Outcome(expect = FORBIDDEN, desc = "An older reading followed a newer one")
     @State
     public static class ANumberNeverGoesBack {
         private final Shard shard = new Shard();
@@ -103,7 +109,7 @@ public final class TileRaces {
         }
 
         @Actor
-        public void build() {
+        public void search() {
             shard.searchSeq();
         }
 
@@ -116,23 +122,24 @@ public final class TileRaces {
 
     @JCStressTest
     @Outcome(
-            id = {"-1", "7"},
+            id = {"1, 1", "1, 2", "2, 2"},
             expect = ACCEPTABLE,
-            desc = "No text yet, or all of it")
-    @Outcome(expect = FORBIDDEN, desc = "A text before its bytes")
+            desc = "The forecast knows the reading that is shown")
+    @Outcome(expect = FORBIDDEN, desc = "A new reading beside an old forecast")
     @State
-    public static class ATextIsSeenWhole {
-        private final RowTile tile = RowTile.toShare(0, 0, () -> {});
+    public static class AForecastIsNeverOlderThanItsRow {
+        private final Shard shard = new Shard();
 
         @Actor
-        public void spell() {
-            tile.keepText(new byte[] {3, 4});
+        public void write() {
+            shard.writeSecondReading();
         }
 
         @Actor
-        public void read(I_Result seen) {
-            byte[] text = tile.text();
-            seen.r1 = text == null ? -1 : text[0] + text[1];
+        public void search(JJ_Result seen) {
+            Rows rows = shard.search();
+            seen.r1 = rows.seq(0);
+            seen.r2 = (long) rows.probability(0);
         }
     }
 }
