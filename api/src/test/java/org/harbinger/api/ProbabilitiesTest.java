@@ -2,9 +2,11 @@ package org.harbinger.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("fast")
 class ProbabilitiesTest {
     /** Tries the floats around every shown value, against a threshold on that value and against ones with more places. */
     @ParameterizedTest

@@ -13,12 +13,14 @@ import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The launcher, laid out as in a release, where the locale is ASCII. The shell writes the bytes, so ours does not count. */
 @Timeout(120)
+@Tag("fast")
 class AsciiLocaleTest {
     @TempDir
     Path release;

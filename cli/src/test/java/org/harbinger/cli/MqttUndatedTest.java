@@ -11,11 +11,13 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.BulkReport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("fast")
 class MqttUndatedTest {
     private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
     private final BlockingQueue<PushedReading> pushed = new LinkedBlockingQueue<>();

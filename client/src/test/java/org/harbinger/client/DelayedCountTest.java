@@ -9,8 +9,10 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.wire.Format;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class DelayedCountTest {
     /** An older server, which gives no time, counted at once, and the network held its reply for 3.9 s. */
     @Test

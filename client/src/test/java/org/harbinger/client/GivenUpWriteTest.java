@@ -14,12 +14,14 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.wire.Model;
 import org.harbinger.wire.Problem;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first write lies in a stalled server for 5 s, and then gets a 503. Every other is answered at once. */
+@Tag("fast")
 class GivenUpWriteTest {
     private static final Sensor SENSOR = Sensor.of("d 1", "bike-dock", "north", 1, 2);
     private static final Gateway GATEWAY = new Gateway("north", "127.0.0.1:7500", 5, false);

@@ -15,8 +15,10 @@ import org.harbinger.api.Range;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.wire.Format;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class HerdTest {
     @Test
     void aHerdLeavesItsPlacesServerOnlyIfEncodingIsTheCost() {

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server dies for good, and another is disturbed before the group has dropped the first. At first a leads. */
+@Tag("fast")
 class DeadThenRestartTest {
     private static final long GROUP = 1;
 

@@ -6,8 +6,10 @@ import static org.harbinger.cluster.Register.LARGE_GROUP;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class LargeStateTest {
     private final RegisterCluster cluster = new RegisterCluster(1, 3, 768 << 10);
     private int value;

@@ -6,9 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What read leases give and cost. {@link ReplicationBurn} checks that they never give a stale read. */
+@Tag("fast")
 class LeaseTest {
     private static final long GROUP = 1;
 

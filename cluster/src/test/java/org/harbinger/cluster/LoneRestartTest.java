@@ -2,9 +2,11 @@ package org.harbinger.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Now and then a start finds the log's last segment full, and the log asks an idle group for a checkpoint just as it opens. */
+@Tag("fast")
 class LoneRestartTest {
     private static final long IDLE = 1;
     private static final long BUSY = 2;

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class RestartGateTest {
     private static final long GROUP = 1;
 

@@ -13,8 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.ClusterException.Reason;
 import org.harbinger.cluster.wire.Frame;
 import org.harbinger.runtime.Endpoint;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class RpcTest {
     private static final int SERVICE = Rpc.FIRST_FREE_SERVICE;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);

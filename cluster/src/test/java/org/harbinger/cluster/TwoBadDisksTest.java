@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * In a group of five, a second disk is wiped while the replica on the first bad disk is still surveying. In each story the
  * leader a has sent a write only to e, and has paused. Then e has lost power, and with it its acknowledgement.
  */
+@Tag("fast")
 class TwoBadDisksTest {
     private static final long GROUP = 1;
 

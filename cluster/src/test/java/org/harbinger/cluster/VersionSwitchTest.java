@@ -15,9 +15,11 @@ import org.harbinger.api.VersionRange;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Three servers that speak versions 7 and 8 hold one group, whose machines note the version of each command. */
+@Tag("fast")
 class VersionSwitchTest {
     private static final List<String> SERVERS = List.of("a", "b", "c");
     private static final long GROUP = 1;

@@ -6,11 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.OptionalLong;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device's clock may be wrong by any amount, so its time never shows that it measured on request. */
+@Tag("fast")
 class DeviceClockTest {
     private static final long SENT = 1_800_000_000_000L;
     private static final ReplyFormat ON_REQUEST = ReplyFormat.parse("", "", "", "", true);

@@ -27,12 +27,14 @@ import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.NettyTransport;
 import org.harbinger.runtime.RealHost;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a gateway meets once it is installed: lists that change, logins, shared devices and several networks. */
 @Timeout(60)
+@Tag("fast")
 class FieldGatewayTest {
     private final EventLoopGroup loops = NettyTransport.newEventLoops("test", 1);
     private final List<PushedReading> pushed = new CopyOnWriteArrayList<>();

@@ -10,8 +10,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import org.harbinger.runtime.Clock;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class MessageIdsTest implements Clock {
     private static final long EXCHANGE_LIFETIME_MILLIS = 247_000;
     /** A gateway that starts waits this long, in real time. */

@@ -15,9 +15,11 @@ import net.jqwik.api.constraints.AlphaChars;
 import net.jqwik.api.constraints.StringLength;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.wire.Result;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Replies are written with apostrophes for quotes. */
+@Tag("fast")
 class PayloadsTest {
     /** 2027-01-15T08:00:00Z. */
     private static final long SENT = 1_800_000_000_000L;

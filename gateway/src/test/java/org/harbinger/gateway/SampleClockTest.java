@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.NettyTransport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class SampleClockTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
 

@@ -25,9 +25,11 @@ import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A relay with one sensor, which read 7 and was armed at 4.5 by probe 100. */
+@Tag("fast")
 final class RelayArmsTest implements Radio, Peer {
     private static final int GAP_MILLIS = 300_000;
     private static final Arm ARM = Arm.newBuilder()

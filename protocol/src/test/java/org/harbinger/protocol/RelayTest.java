@@ -22,8 +22,10 @@ import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class RelayTest {
     private static final int READS_PER_SECOND = 10;
 

@@ -6,11 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A queue on a model loop, whose clock moves only as steps work or the loop idles. */
+@Tag("fast")
 class FairQueueTest implements Loop, Clock {
     private static final long MILLI = 1_000_000;
     private static final long SECOND = 1_000 * MILLI;

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class HandshakeQueueTest {
     private final Queue<Runnable> thread = new ArrayDeque<>();
     private final HandshakeQueue queue = new HandshakeQueue(thread::add);

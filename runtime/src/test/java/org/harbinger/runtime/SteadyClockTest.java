@@ -2,10 +2,12 @@ package org.harbinger.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("fast")
 class SteadyClockTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
 

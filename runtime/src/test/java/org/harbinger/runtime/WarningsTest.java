@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class WarningsTest implements Clock {
     private final List<String> lines = new ArrayList<>();
     private final Warnings warnings = new Warnings(this, lines::add);

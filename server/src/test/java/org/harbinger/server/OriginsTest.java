@@ -7,10 +7,12 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import org.harbinger.index.metadata.Server;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class OriginsTest {
     private static final List<Server> CLUSTER =
             List.of(new Server("s2", "s2:7400", "", "http://s2:8080", false, false));

@@ -3,8 +3,10 @@ package org.harbinger.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class QuotaTest {
     private final Quota quota = new Quota(0);
 

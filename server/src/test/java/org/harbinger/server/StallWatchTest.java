@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.runtime.Clock;
 import org.harbinger.server.StallWatch.Stall;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class StallWatchTest implements Clock {
     private static final long MILLI = 1_000_000;
 

@@ -12,12 +12,14 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Habits;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A feed goes on counting the bikes of a closed station. Those counts are no readings. */
+@Tag("fast")
 class ClosedHistoryTest {
     private static final int ROWS = 100;
     private static final PushedReading CLOSED_AT_THE_END =

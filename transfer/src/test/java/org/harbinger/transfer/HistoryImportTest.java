@@ -16,12 +16,14 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("fast")
 class HistoryImportTest {
     private static final long START_SECONDS =
             Instant.parse("2026-03-01T00:00:00Z").getEpochSecond();

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
 import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file that may be part of a listing loads only on request. In the tables, ~ ends a line and ' is ". */
+@Tag("fast")
 class PagedFilesTest {
     private static final String ROW = "{'id':'a','lat':1,'lon':2}";
 

@@ -10,10 +10,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.harbinger.api.Refusal;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
+@Tag("fast")
 class PipelineTest {
     private final Semaphore room = new Semaphore(1);
     private final CompletableFuture<Void> anyRefused = new CompletableFuture<>();

@@ -10,8 +10,10 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class AttributesTest {
     private static final List<String> TEXTS = List.of("a", "ab", "b", "é", "😀", "\uFFFD", "a\"b", "x".repeat(64));
 

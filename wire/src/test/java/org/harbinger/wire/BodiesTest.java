@@ -11,10 +11,12 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class BodiesTest {
     private static final String REST = "'kind':'bike-dock','gateway':'g','lat':-37.814,'lon':144.963";
 

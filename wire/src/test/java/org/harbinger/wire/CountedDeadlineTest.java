@@ -13,9 +13,11 @@ import org.harbinger.api.Label;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("fast")
 class CountedDeadlineTest {
     @ParameterizedTest
     @EnumSource(names = {"JSON", "BINARY", "PACKED"})

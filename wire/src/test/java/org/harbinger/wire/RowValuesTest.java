@@ -10,10 +10,12 @@ import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.ValueEstimate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The members that come only when they are asked for: estimates, the places of rejected rows, and a later time. */
+@Tag("fast")
 class RowValuesTest {
     @ParameterizedTest
     @EnumSource(names = {"JSON", "BINARY", "PACKED"})

@@ -13,10 +13,12 @@ import org.harbinger.api.PolygonArea;
 import org.harbinger.api.Positions;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.RouteArea;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class SearchBodyTest {
     private static final Positions TRIANGLE = Positions.ofLonLat(0, 0, 1, 0, 0, 1, 0, 0);
 

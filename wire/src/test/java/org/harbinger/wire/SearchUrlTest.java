@@ -8,10 +8,12 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class SearchUrlTest {
     @Test
     void readsUnitsStrictBoundsAndDefaults() {

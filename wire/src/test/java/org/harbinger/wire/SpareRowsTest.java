@@ -7,8 +7,10 @@ import java.nio.charset.StandardCharsets;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.SpareRows;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SpareRowsTest {
     @Test
     void memoryIsUsedAgainAndShowsNothingOfItsLastAnswerToEitherOwner() {

@@ -9,9 +9,11 @@ import java.util.PriorityQueue;
 import java.util.Random;
 import org.harbinger.api.Refusal;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Calls of one round to three made-up servers, on a virtual clock. */
+@Tag("fast")
 class CallTest {
     private static final long MILLI = 1_000_000;
 

@@ -14,11 +14,13 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A proxy allows far fewer streams on a connection than a server does. This one allows one, and holds it for ever. */
 @Timeout(60)
+@Tag("fast")
 class StreamLimitTest {
     private static final int CONNECTIONS = 8;
     private static final int BURST = 40;

@@ -9,9 +9,11 @@ import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A window and its queue in front of a model network: one endless queue that carries 2,000 replies a second. */
+@Tag("fast")
 class EchoWindowTest {
     private static final long MILLI = 1_000_000;
     private static final int REPLY_BYTES = 25_000;

@@ -6,11 +6,13 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erratic docks with no history, whose readings keep changing the shard's model, while apps ask about several edges. */
+@Tag("fast")
 class CachedRangesTest {
     private final Town town = new Town(Kind.BIKE_DOCK, 20);
 

@@ -8,8 +8,10 @@ import static org.harbinger.core.forecast.Town.MINUTE;
 import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import java.util.SplittableRandom;
 import org.harbinger.api.Family;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class CalibratorTest {
     private Calibrator calibrator = new Calibrator(Family.CONTINUOUS);
     private final SplittableRandom random = new SplittableRandom(1);

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import net.jqwik.api.constraints.FloatRange;
 import net.jqwik.api.constraints.IntRange;
 import org.harbinger.api.Kind;
 
+@Tag("fast")
 class CurveTest {
     private static Curve randomCurve(Kind kind, long seed) {
         SplittableRandom random = new SplittableRandom(seed);

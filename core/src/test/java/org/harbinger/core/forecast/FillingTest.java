@@ -9,11 +9,13 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neighbouring docks that hold up to 6 bikes for an hour, and then up to 16. */
+@Tag("fast")
 class FillingTest {
     private static final int DOCKS = 40;
     private static final long START_MILLIS = 1_800_000_000_000L;

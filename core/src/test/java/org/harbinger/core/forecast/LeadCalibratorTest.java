@@ -9,8 +9,10 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.core.search.ForecastTime;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class LeadCalibratorTest {
     /** The monitors creep upward past the edge, which hardly shows between two readings. */
     @Test

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** A kind with no history is livelier than an untrained network expects, which only its shard's readings have shown. */
+@Tag("fast")
 class LearntKindTest {
     static final List<Kind> KINDS = List.of(Kind.PARKING_BAY, Kind.BIKE_DOCK);
 

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.List;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class ModelDateTest {
     @Test
     void aModelOfAnyFamilyIsRefusedOnlyIfItEndsInTheFuture() {

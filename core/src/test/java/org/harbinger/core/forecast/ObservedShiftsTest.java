@@ -7,9 +7,11 @@ import static org.harbinger.core.forecast.Town.START;
 
 import java.nio.ByteBuffer;
 import org.harbinger.api.Family;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Sensors that usually swing by 1. */
+@Tag("fast")
 class ObservedShiftsTest {
     private static final long CALM = START - MINUTE;
 

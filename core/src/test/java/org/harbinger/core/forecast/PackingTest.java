@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class PackingTest {
     @Test
     void twoStatesPackedAfterEveryReadingStayCloseToOnesNeverPacked() {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.harbinger.api.Precision;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class PrecisionTest {
     @Test
     void aDecimalComesBackFromAFloatAndIsOtherwiseLeftAlone() {

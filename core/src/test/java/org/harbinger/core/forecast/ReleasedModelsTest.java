@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** The release wrote these models and this shared state, and gave these chances from them. Never change either. */
+@Tag("fast")
 class ReleasedModelsTest {
     record Sample(Kind kind, double edge, float byKindModel, float bySharedState) {}
 

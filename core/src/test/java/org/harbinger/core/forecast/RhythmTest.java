@@ -12,8 +12,10 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class RhythmTest {
     /** Not a midnight in UTC, nor a Saturday. */
     private static final long OFF_FROM = 4 * DAY + 14 * HOUR;

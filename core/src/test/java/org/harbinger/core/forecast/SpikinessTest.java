@@ -9,8 +9,10 @@ import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SpikinessTest {
     private static final int ROWS = 1000;
 

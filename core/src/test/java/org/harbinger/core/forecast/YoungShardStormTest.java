@@ -9,9 +9,11 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard's first readings settle its scale, and here they are a storm's. */
+@Tag("fast")
 class YoungShardStormTest {
     private static final int MONITORS = 150;
 

@@ -10,8 +10,10 @@ import org.harbinger.api.PolygonArea;
 import org.harbinger.api.Positions;
 import org.harbinger.api.RouteArea;
 import org.harbinger.core.geo.wire.AreaSpec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class AreaCodecTest {
     @Test
     void everyShapeArrivesAsItWasSent() throws Exception {

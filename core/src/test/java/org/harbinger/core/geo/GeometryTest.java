@@ -8,8 +8,10 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.harbinger.api.Area;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class GeometryTest {
     private static final double[] AWKWARD_LATS = {0, 51.5, -37.8, 89.999, -90, 90, 35.264};
     private static final double[] AWKWARD_LONS = {0, 180, -180, 179.9999, 45, -135};

@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class GatewayMeterTest {
     @Property(seed = "3")
     void greedyShardsThatNeverTalkLeaveAFifthSpareAndUseMostOfTheRest(@ForAll @IntRange(min = 1, max = 8) int shards) {

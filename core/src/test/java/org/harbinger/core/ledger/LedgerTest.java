@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class LedgerTest {
     @Property(seed = "2", tries = 200)
     void noHourHoldsMoreContactsThanTheBudgetHoweverChargesAreTimedOrLost(@ForAll long seed) {

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 
+@Tag("fast")
 class SharedBudgetTest {
     private static final int STEP_MILLIS = 2_000;
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.harbinger.api.Purpose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An app has spent its allowance for verifying, and then its shard gets another planner. */
+@Tag("fast")
 class AllowanceTest {
     private final Town town = new Town(2_000);
 

@@ -8,8 +8,10 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.plan.wire.AppDebts;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class AppQuotasTest {
     private final SensorTable table = new SensorTable(16);
     private final AppQuotas quotas = new AppQuotas(table);

@@ -12,11 +12,13 @@ import org.harbinger.core.plan.wire.AppDebts;
 import org.harbinger.core.plan.wire.Bulletin;
 import org.harbinger.core.plan.wire.Sample;
 import org.harbinger.core.softstate.SoftState;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever reaches a planner, it throws nothing, passes on only finite numbers, and goes on reading. */
+@Tag("fast")
 class SpoiltSoftStateTest {
     private static final Query LISTING = Town.near(50, Mode.RELIABLE);
 

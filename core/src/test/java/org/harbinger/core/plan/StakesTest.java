@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import net.jqwik.api.constraints.FloatRange;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
@@ -13,6 +14,7 @@ import org.harbinger.api.Mode;
 import org.harbinger.core.search.Scope;
 import org.harbinger.core.table.SensorTable;
 
+@Tag("fast")
 class StakesTest {
     private final SensorTable table = new Town(10).table;
 

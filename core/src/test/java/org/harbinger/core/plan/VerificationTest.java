@@ -6,9 +6,11 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One app asks for every read that it can get, in a shard of the usual size. */
+@Tag("fast")
 class VerificationTest {
     private final Town town = new Town(25_000);
     private final Verification verification = new Verification(town.table);

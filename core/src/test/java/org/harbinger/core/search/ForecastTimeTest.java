@@ -10,10 +10,12 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A dock was read two seconds ago, inside the range. Its chance falls by a thousandth each minute. */
+@Tag("fast")
 class ForecastTimeTest implements ShardSearch.Odds {
     private static final long READ_MILLIS = 1_800_000_000_000L;
     private static final long NOW_MILLIS = READ_MILLIS + 2_000;

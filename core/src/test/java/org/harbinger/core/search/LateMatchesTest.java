@@ -14,9 +14,11 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Six gauges in a line all match. An app asks for the nearest three, verified, and some replies have not come. */
+@Tag("fast")
 class LateMatchesTest {
     private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(100_000, 50_000, 0);
     private static final Query QUERY = Query.of("k", new Area.Circle(0, 0, 2_000), Range.atLeast(1), Mode.TOP)

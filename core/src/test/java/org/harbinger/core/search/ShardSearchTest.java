@@ -23,10 +23,12 @@ import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("fast")
 class ShardSearchTest {
     private static final Query LISTING = Query.of("k", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
     private static final LeaderTimestamp TIMESTAMP = new LeaderTimestamp(100_000, 50_000, 0);

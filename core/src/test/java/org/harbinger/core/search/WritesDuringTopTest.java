@@ -11,10 +11,12 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code top} finds little more than it needs and then labels that, while the group's loop goes on writing. */
+@Tag("fast")
 class WritesDuringTopTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long TICK_MILLIS = 100_000_000;

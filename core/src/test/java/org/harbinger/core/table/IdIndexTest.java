@@ -11,8 +11,10 @@ import java.util.SplittableRandom;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import org.harbinger.api.Names;
 
+@Tag("fast")
 class IdIndexTest {
     @Property(seed = "1", tries = 40)
     void agreesWithAMapAsIdsComeGoAndReturn(@ForAll long seed) {

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 
+@Tag("fast")
 class NarrowColumnTest {
     @Property(seed = "1", tries = 50)
     void keepsEveryValueAsItWidensAndCopiesStayAsTheyWere(@ForAll long seed) {

@@ -13,8 +13,10 @@ import net.jqwik.api.Property;
 import org.harbinger.api.Area;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SensorTableTest {
     @Property(seed = "4", tries = 40)
     void findsWhatAPlainScanFindsAsOfAnyChange(@ForAll long seed) {

@@ -10,11 +10,13 @@ import java.util.function.BiConsumer;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.push.Uploader;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
+@Tag("fast")
 class StationReadingsTest {
     private static final long NOW = SetClock.START_MILLIS / 1000;
 

@@ -12,11 +12,13 @@ import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.core.JsonPointer;
 
+@Tag("fast")
 class MessageReaderTest {
     private static final OptionalLong EIGHT = OptionalLong.of(SetClock.START_MILLIS);
 

@@ -11,8 +11,10 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.wire.BulkReport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class PushQueueTest {
     private final SetClock clock = new SetClock();
     private final List<String> events = new ArrayList<>();

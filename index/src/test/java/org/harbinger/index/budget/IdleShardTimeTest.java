@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard whose sensors all wait for their budgets has nothing to commit. Its leaders come and go meanwhile. */
+@Tag("fast")
 class IdleShardTimeTest {
     private final TestCluster cluster = new TestCluster(1, 1);
 

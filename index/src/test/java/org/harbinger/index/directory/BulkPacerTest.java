@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class BulkPacerTest {
     private final Simulation sim = new Simulation(1);
     private boolean queriesQueue = true;

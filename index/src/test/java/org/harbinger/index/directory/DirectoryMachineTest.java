@@ -17,8 +17,10 @@ import org.harbinger.index.directory.wire.DirectoryResult;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.shard.wire.Carried;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class DirectoryMachineTest {
     private static final Intent HERE = Registrations.intentFor(Sensor.of("d", "bike-dock", "g", 1, 1));
     private static final Intent THERE = Registrations.intentFor(Sensor.of("d", "air-monitor", "g", 2, 2));

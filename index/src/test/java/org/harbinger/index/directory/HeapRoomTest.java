@@ -11,8 +11,10 @@ import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class HeapRoomTest {
     private static final Home ON_A =
             Home.newBuilder().setKind("dock").setCell(5).build();

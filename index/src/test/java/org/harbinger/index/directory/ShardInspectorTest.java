@@ -3,9 +3,11 @@ package org.harbinger.index.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Where a shard is cut. */
+@Tag("fast")
 class ShardInspectorTest {
     private static final long CROWDED = 1_000_000;
 

@@ -6,8 +6,10 @@ import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class ShareTableTest {
     private ShareTable table = new ShareTable();
     private long epoch;

@@ -9,8 +9,10 @@ import org.harbinger.index.directory.wire.DirectoryCommand;
 import org.harbinger.index.directory.wire.DirectoryRead;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.metadata.wire.WriteStamp;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class UnknownIdsTest {
     private static final int REMOVALS = 10 * UnknownIds.MOST + 7;
 

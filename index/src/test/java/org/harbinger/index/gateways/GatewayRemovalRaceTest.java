@@ -8,9 +8,11 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.RemovalRace;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A gateway is deleted just as its first sensor is registered. */
+@Tag("fast")
 class GatewayRemovalRaceTest {
     @Test
     void shouldNotAcknowledgeBoth() {

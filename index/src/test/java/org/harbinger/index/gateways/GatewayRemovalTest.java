@@ -8,9 +8,11 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A sensor without a gateway cannot be read or paused, and stops every backup. */
+@Tag("fast")
 class GatewayRemovalTest {
     @Test
     void shouldNotBothRemoveAGatewayAndRegisterASensorBehindIt() {

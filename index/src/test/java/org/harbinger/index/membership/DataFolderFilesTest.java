@@ -9,9 +9,11 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An operator has left files in the data folder whose names begin as the server's own do. */
+@Tag("fast")
 class DataFolderFilesTest {
     private static final List<String> THEIRS = List.of(
             "snapshot-monday.jsonl.gz",

@@ -8,9 +8,11 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.Founding;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** When an operator's request for a new cluster is granted. */
+@Tag("fast")
 class NewClusterTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private final List<Sensor> sensors = cluster.register(20);

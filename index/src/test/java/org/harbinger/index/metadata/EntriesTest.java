@@ -3,8 +3,10 @@ package org.harbinger.index.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class EntriesTest {
     @Test
     void settingsAreStoredWholeAndOlderDataGetsTheDefaultRation() {

@@ -14,8 +14,10 @@ import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class MetadataFileTest {
     private final Simulation simulation = new Simulation(1);
     private final Machine machine = simulation.addMachine("a", Role.SERVER, 1);

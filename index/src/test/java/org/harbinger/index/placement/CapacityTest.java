@@ -11,9 +11,11 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A dock's capacity bounds its forecasts. */
+@Tag("fast")
 class CapacityTest {
     private final TestCluster cluster = new TestCluster(1, 1);
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class ControllerTest {
     @Test
     void shouldNoticeADeathWhileAPlanTakesLongAndRepairItAfterwards() {

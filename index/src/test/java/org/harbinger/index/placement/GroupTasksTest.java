@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.harbinger.index.metadata.wire.GroupEntry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class GroupTasksTest {
     private static final GroupEntry MOVING = GroupEntry.newBuilder()
             .addAllMembers(List.of("a", "b", "c"))

@@ -8,8 +8,10 @@ import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class HeartbeatsTest {
     @Test
     void aServerThatJoinsLateHasTheUsualTimeToBeHeard() {

@@ -13,9 +13,11 @@ import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A recovery by an older release could split a shard at a cell beyond its end. */
+@Tag("fast")
 class TangledRangesTest {
     @Test
     void shouldMakeSuchRangesTileAgain() {

@@ -7,9 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Server;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class TwoDrainsTest {
     @ParameterizedTest
     @CsvSource({"4, 1", "5, 2"})

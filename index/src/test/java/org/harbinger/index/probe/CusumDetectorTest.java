@@ -3,8 +3,10 @@ package org.harbinger.index.probe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class CusumDetectorTest {
     private final CusumDetector watch = new CusumDetector();
     private final Random random = new Random(1);

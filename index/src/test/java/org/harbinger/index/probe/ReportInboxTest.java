@@ -7,8 +7,10 @@ import java.util.Collections;
 import java.util.stream.IntStream;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class ReportInboxTest {
     private static final Report FLOOD = Report.newBuilder()
             .setGateway("south")

@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Set;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class WaitersTest {
     private static final long DEADLINE_MILLIS = 350;
     private static final long LAST_BEAT_MILLIS = 320;

@@ -9,11 +9,13 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pushes for a sensor that has been restored, or removed and registered again. */
+@Tag("fast")
 class PushesAcrossLivesTest {
     private TestCluster cluster = new TestCluster(1, 3);
 

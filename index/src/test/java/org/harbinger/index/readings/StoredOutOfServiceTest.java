@@ -8,11 +8,13 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.ArmedDocks;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dock's observation that it is out of service reaches the servers long after it was said. */
+@Tag("fast")
 class StoredOutOfServiceTest {
     private static final int NEVER_READ = -1;
 

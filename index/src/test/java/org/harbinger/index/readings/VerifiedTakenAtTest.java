@@ -10,9 +10,11 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An app checks the first promise by an answer's own times: {@code sent_at} less {@code taken_at}. */
+@Tag("fast")
 class VerifiedTakenAtTest {
     @Test
     void aVerifiedRowIsNeverDatedOverFiveSecondsBeforeItsAnswer() {

@@ -7,10 +7,12 @@ import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two servers are lost while the third, which has a new disk, is still being sent its shards. */
+@Tag("fast")
 class EmptySurvivorTest {
     @ParameterizedTest
     @ValueSource(ints = {200, 300, 400})

@@ -14,9 +14,11 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.StrandedGroups;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A recovery that forces a partition of the directory costs nothing that an intact shard holds. */
+@Tag("fast")
 class IntactShardsTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(4, 8);
     private final List<Sensor> sensors = cluster.register(30);

@@ -10,9 +10,11 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.TestCluster;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A forced recovery from a replica that holds nothing has lost a whole shard, as one from no replica has. */
+@Tag("fast")
 class LoneEmptySurvivorTest {
     @Test
     void shouldCallNoAnswerCompleteAfterALoneServerLostAShardsSnapshot() throws IOException {

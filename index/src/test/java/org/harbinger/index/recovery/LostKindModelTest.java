@@ -11,12 +11,14 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * A shard that replaces a lost one needs the model that its kind shares. The registry shows that of the kind's first
  * shard, so that is the one lost here. If another is lost, `restore` sees the first one's, and uploads nothing.
  */
+@Tag("fast")
 class LostKindModelTest {
     @Test
     void shouldKeepAKindsModelWhileOtherShardsStillHaveIt() {

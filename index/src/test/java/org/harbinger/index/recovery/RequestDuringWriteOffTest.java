@@ -8,9 +8,11 @@ import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A lost server starts on its folder and takes requests. While they wait, it learns that it has been written off. */
+@Tag("fast")
 class RequestDuringWriteOffTest {
     private final TestCluster cluster = new TestCluster(1, 3);
 

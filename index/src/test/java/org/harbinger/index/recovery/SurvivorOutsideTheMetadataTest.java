@@ -7,9 +7,11 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Every server that the metadata names for a shard is lost. A recovery goes on from the copy on one that it no longer names. */
+@Tag("fast")
 class SurvivorOutsideTheMetadataTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(1, 7);
 

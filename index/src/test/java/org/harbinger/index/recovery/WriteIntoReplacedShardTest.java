@@ -13,9 +13,11 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard is lost whole, and a write that was under way reaches its replacement before the recovery has looked at that. */
+@Tag("fast")
 class WriteIntoReplacedShardTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(1, 7);
 

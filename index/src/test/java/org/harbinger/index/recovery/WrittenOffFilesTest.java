@@ -13,9 +13,11 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Disk;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard's three servers, none of which holds the metadata, are all lost. */
+@Tag("fast")
 class WrittenOffFilesTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(4, 9);
     private List<Sensor> ofShard = List.of();

@@ -13,8 +13,10 @@ import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class AppLanesTest {
     private final Simulation sim = new Simulation(1);
     private final Host host = sim.addMachine("s", Role.SERVER, 2).boot();

@@ -13,10 +13,12 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A verified match that is only counted runs out as one that is listed does, however late its answer is sent. */
+@Tag("fast")
 class CountedVerifiedTest {
     private final TestCluster cluster = new TestCluster(2, 5);
 

@@ -17,9 +17,11 @@ import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.sim.NetworkConditions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What answers say of a dock while a push for it is in their replica's log, and is not yet applied there. */
+@Tag("fast")
 class DoubtedReadingsTest {
     private final TestCluster cluster = new TestCluster(3, 3);
 

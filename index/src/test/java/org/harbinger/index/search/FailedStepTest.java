@@ -7,9 +7,11 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.RealHost;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A step that throws must fail its query. One that is left waiting holds its place on the server for ever. */
+@Tag("fast")
 class FailedStepTest {
     private final Loop inline = new Loop() {
         @Override

@@ -12,9 +12,11 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Later pages list the first page's sensors with current labels, also after a change of attributes. */
+@Tag("fast")
 class LaterPageLabelsTest {
     @Test
     void aSensorWhoseAttributesChangedIsNotPredictedFromAReadingThatHasBeenOvertaken() {

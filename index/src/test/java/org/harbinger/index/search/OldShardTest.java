@@ -13,9 +13,11 @@ import org.harbinger.cluster.Replicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard whose count of changes passes 2^31, as it does after seven years of ten writes a second. */
+@Tag("fast")
 class OldShardTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private final List<Sensor> sensors = new ArrayList<>();

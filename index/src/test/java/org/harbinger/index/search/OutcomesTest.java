@@ -8,9 +8,11 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.Charges;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** How soon a gateway's report reaches the log. Each case is tried at several points of the planning period. */
+@Tag("fast")
 class OutcomesTest {
     private final TestCluster cluster = new TestCluster(5, 3);
     private final List<Sensor> docks = cluster.register(8);

@@ -7,8 +7,10 @@ import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class PartCodecTest {
     @Test
     void aQueryKeepsItsSlackOnTheWayToAnotherServer() {

@@ -20,9 +20,11 @@ import org.harbinger.index.shard.Contents;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A part reads its shard's table and then its movers. A sensor may move again in between, as while a large part waits its turn. */
+@Tag("fast")
 class QuickMovesTest {
     private static final String ID = "mover";
     private static final Area.Box TOWN = new Area.Box(-0.3, 51.4, 0, 51.6);

@@ -11,11 +11,13 @@ import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code max_age_s} under five seconds is allowed, and holds like any other. */
+@Tag("fast")
 class ShortMaxAgeTest {
     @ParameterizedTest
     @ValueSource(ints = {5, 15})

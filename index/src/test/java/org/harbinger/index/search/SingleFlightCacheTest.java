@@ -11,9 +11,11 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
 import org.harbinger.sim.Simulation;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The work here takes a set time, and gives the moment at which it started. */
+@Tag("fast")
 class SingleFlightCacheTest {
     private static final long MILLI = 1_000_000;
     private static final long RENEWAL_NANOS = 400 * MILLI;

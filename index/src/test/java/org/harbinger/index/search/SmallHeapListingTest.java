@@ -15,9 +15,11 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.runtime.FairQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A search needs memory for a few pages, however many shards could each fill one. */
+@Tag("fast")
 class SmallHeapListingTest {
     private static final int PAGE_ROWS = 25;
     private static final int ROW_BYTES = 900;

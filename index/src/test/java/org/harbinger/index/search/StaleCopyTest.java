@@ -16,9 +16,11 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A shard's only replica that is left has missed a sensor's move to a shard that is well. */
+@Tag("fast")
 class StaleCopyTest {
     private final TestCluster cluster = TestCluster.withThreeCopies(5, 7);
     private final List<Sensor> sensors = cluster.register(200);

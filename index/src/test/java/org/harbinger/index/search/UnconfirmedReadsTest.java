@@ -24,9 +24,11 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Uplink;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Readers share a replica's round, and a stalled one outlasts them. What it kept of them would be charged to nobody. */
+@Tag("fast")
 class UnconfirmedReadsTest {
     private static final int READS = 100;
 

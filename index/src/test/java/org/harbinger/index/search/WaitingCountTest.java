@@ -15,9 +15,11 @@ import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A query that waits for one shard keeps the parts of the others, which meanwhile grow old. */
+@Tag("fast")
 class WaitingCountTest {
     private final TestCluster cluster = new TestCluster(2, 3);
 

@@ -22,11 +22,13 @@ import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One stock CoAP dock behind north, in entries of today and in those of a log that has no budgets in its charges. */
+@Tag("fast")
 class ArmBudgetsTest {
     private static final int OLDER_LOG = 0;
     private static final ArmTerms CANCEL = ArmTerms.getDefaultInstance();

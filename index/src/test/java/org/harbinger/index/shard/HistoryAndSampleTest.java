@@ -18,11 +18,13 @@ import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.UploadModels;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
+@Tag("fast")
 class HistoryAndSampleTest {
     private static final long END_MILLIS = 1_800_000_000_000L;
 

@@ -15,9 +15,11 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A paused dock has never been read, and its uploaded history ends in 888 bikes. */
+@Tag("fast")
 class ImpossibleModelValueTest {
     private static final Kind WITH_CODE =
             new Kind("bike-dock", "bikes", Kind.BIKE_DOCK.family(), 0, 1000, null, List.of(888.0));

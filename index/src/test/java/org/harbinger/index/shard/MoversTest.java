@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Step;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class MoversTest {
     private static final long SECOND_NANOS = 1_000_000_000;
 

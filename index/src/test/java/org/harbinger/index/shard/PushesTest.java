@@ -30,11 +30,13 @@ import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One dock's pushes, among its probes and reports. */
+@Tag("fast")
 class PushesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final double OUT = Double.NaN;

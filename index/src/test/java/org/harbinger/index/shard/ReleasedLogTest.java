@@ -19,6 +19,7 @@ import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * contacts, arms, reports, changes, moves, removals and lost ledgers. Never change these samples; add one for each new
  * release with {@link SampleLogs}.
  */
+@Tag("fast")
 class ReleasedLogTest {
     @ParameterizedTest
     @CsvSource({

@@ -17,12 +17,14 @@ import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dock gives values and words that it is out of service, 30 s apart, and some are stored ones from earlier. */
+@Tag("fast")
 class ServiceOrderTest {
     private ShardState state = ShardStateTest.opened();
     private long nowMillis = 1_800_000_000_000L;

@@ -25,9 +25,11 @@ import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The rules that every replica applies, whatever its leader proposes. */
+@Tag("fast")
 class ShardStateTest {
     private static final long CELL = Cells.of(51.5, 0);
 

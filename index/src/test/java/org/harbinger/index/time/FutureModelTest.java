@@ -15,9 +15,11 @@ import org.harbinger.core.forecast.History;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A model that was fitted on a machine whose clock is an hour ahead. */
+@Tag("fast")
 class FutureModelTest {
     private final TestCluster cluster = new TestCluster(5, 1);
 

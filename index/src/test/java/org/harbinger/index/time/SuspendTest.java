@@ -8,11 +8,13 @@ import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.Machine;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A suspend stops the monotonic clock, and to one machine looks just like a wall clock that jumps ahead. */
+@Tag("fast")
 class SuspendTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})

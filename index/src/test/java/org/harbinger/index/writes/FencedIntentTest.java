@@ -12,10 +12,12 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
 import org.harbinger.index.shard.wire.Leaver;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery by an older release could leave a shard with fences that the directory knows nothing of. */
+@Tag("fast")
 class FencedIntentTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 7})

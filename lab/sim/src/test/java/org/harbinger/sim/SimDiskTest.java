@@ -11,8 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
 import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SimDiskTest {
     private static final byte[] SYNCED = {1, 2, 3};
     private static final byte[] UNSYNCED = {4, 5, 6};

@@ -9,8 +9,10 @@ import org.harbinger.runtime.Endpoint;
 import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SimNetworkTest {
     private static final Duration MILLI = Duration.ofMillis(1);
     private static final NetworkConditions ROUGH =

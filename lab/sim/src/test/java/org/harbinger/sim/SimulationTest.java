@@ -14,8 +14,10 @@ import net.jqwik.api.constraints.IntRange;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class SimulationTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
 

@@ -7,10 +7,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("fast")
 class TaskProfilerTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -21,6 +21,7 @@ import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What needs no key takes a loop for queries only in its turn, and is never compressed there. */
 @Timeout(60)
+@Tag("fast")
 class PagesTest {
     private final Queue<String> madeWhere = new ConcurrentLinkedQueue<>();
     private FairQueue queue;

@@ -3,10 +3,12 @@ package org.harbinger.server.routes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class StopNoticeTest {
     private long nowNanos;
     private Duration slept = Duration.ZERO;

@@ -12,10 +12,12 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.harbinger.field.Scenarios;
 import org.harbinger.field.world.City;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class ScenarioTest {
     private static final Path SHIPPED = Path.of("../../scenarios");
 

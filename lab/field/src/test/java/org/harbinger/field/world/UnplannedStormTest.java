@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class UnplannedStormTest {
     private static final Scenario CALM = Scenario.parse("""
             name: calm

@@ -9,10 +9,12 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import org.harbinger.api.Area;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Shape;
 
+@Tag("fast")
 class NearbyTest {
     @Property(tries = 200, seed = "1")
     void agreesWithAPlainScan(@ForAll long seed) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.harbinger.lab.evidence.LoggedContact;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class BucketCheckTest {
     @Test
     void aBurstOfThreeAndThenOneAnIntervalPasses() {

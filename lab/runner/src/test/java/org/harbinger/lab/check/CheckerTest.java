@@ -27,9 +27,11 @@ import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
 import org.harbinger.lab.evidence.Write;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Feeds each check evidence that keeps its promise, and evidence that breaks it. */
+@Tag("fast")
 class CheckerTest {
     private static final Query ONE = first(1, Mode.RELIABLE);
     private static final Query THREE = first(3, Mode.RELIABLE);

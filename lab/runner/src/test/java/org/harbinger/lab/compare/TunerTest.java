@@ -6,8 +6,10 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
 import org.harbinger.lab.baseline.Baseline.Knob;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class TunerTest {
     private static final Knob PRICE = new Knob("price", 1e-7, 0.01, 1e4);
 

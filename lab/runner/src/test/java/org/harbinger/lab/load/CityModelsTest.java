@@ -6,8 +6,10 @@ import java.util.List;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class CityModelsTest {
     @Test
     void namesTheCityStepWhenAKindHasNoModelYet() {

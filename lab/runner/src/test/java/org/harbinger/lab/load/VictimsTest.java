@@ -8,8 +8,10 @@ import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
 import org.harbinger.index.admin.ClusterStatus.GroupStatus;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class VictimsTest {
     @Test
     void tellsTheFullestServerFromTheBusiest() {

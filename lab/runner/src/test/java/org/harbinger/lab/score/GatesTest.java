@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.harbinger.lab.stress.FiveSeeds;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class GatesTest {
     private static final Share ALL = new Share(1000, 1000);
     private static final Score POLL = byHour(1000, 0.02, 0.02);

@@ -20,8 +20,10 @@ import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
 import org.harbinger.lab.traffic.PlannedQuery;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class ScorerTest implements GroundTruth {
     private final double[] values = new double[11];
     private final RecentContacts contacts = new RecentContacts(11);

@@ -10,8 +10,10 @@ import org.harbinger.api.Mode;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.City;
 import org.harbinger.lab.traffic.PlannedQuery.Origin;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("fast")
 class TrafficTest {
     private static final long SECOND = 1_000_000_000L;
     private static final Scenario SCENARIO = Scenario.parse("""

@@ -20,9 +20,11 @@ import org.harbinger.wire.AnswerEncoder;
 import org.harbinger.wire.Bytes;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("fast")
 class SkimmingTest {
     @ParameterizedTest
     @CsvSource({
