@@ -17,7 +17,6 @@ import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The product's defaults, on a small city of generated traces that they were never tuned on. */
 class SavingTest {
@@ -102,9 +101,6 @@ class SavingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a herd in a thinly asked town is answered worse than by a poller",
-            withExceptions = AssertionError.class)
     void aHerdIsAnsweredAsWellAsByAPollerInAnotherTownToo() {
         World town = World.load(herdOf(1000).scenario().overridden(13L, null), null);
         ModelCache models = new ModelCache(town, Timeline.virtual(town.scenario()), Fitter.Effort.QUICK, null);
