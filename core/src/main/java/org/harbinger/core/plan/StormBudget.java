@@ -1,6 +1,7 @@
 package org.harbinger.core.plan;
 
 import org.harbinger.api.Family;
+import org.harbinger.api.Purpose;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 
@@ -36,6 +37,7 @@ final class StormBudget {
     private final Forecaster forecaster;
     private final Demand demand;
     private final double extraPerSensorSecond;
+    private final boolean twoStates;
 
     private int cursor;
     private double disturbedShare;
@@ -51,7 +53,8 @@ final class StormBudget {
         this.table = table;
         this.forecaster = forecaster;
         this.demand = demand;
-        extraPerSensorSecond = (family == Family.TWO_STATE ? EXTRA_FOR_A_STATE : EXTRA_FOR_A_LEVEL) / Aim.HOUR_SECONDS;
+        twoStates = family == Family.TWO_STATE;
+        extraPerSensorSecond = (twoStates ? EXTRA_FOR_A_STATE : EXTRA_FOR_A_LEVEL) / Aim.HOUR_SECONDS;
     }
 
     /** Takes the shard's usual reads a second. */
@@ -91,8 +94,20 @@ final class StormBudget {
     }
 
     /** What a read costs beyond the price, in prices. */
-    double surcharge(double disturbance, boolean awaited) {
-        return (awaited ? AWAITED_PART : 1) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent()) - 1);
+    double surcharge(double disturbance, Purpose purpose) {
+        return partPaidBy(purpose) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent()) - 1);
+    }
+
+    /**
+     * A few sentinel reads of levels put a whole district's forecasts right, so they go before all others, and those repay what
+     * they take. A district of two states needs dozens, which would overrun the budget.
+     */
+    private double partPaidBy(Purpose purpose) {
+        return switch (purpose) {
+            case SENTINEL -> twoStates ? 1 : 0;
+            case QUERY -> AWAITED_PART;
+            default -> 1;
+        };
     }
 
     /** How far into its lower half the bucket is. */

@@ -11,7 +11,6 @@ import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Share;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storm raises every gauge of a town over four minutes. */
 class RisingRiversTest {
@@ -34,7 +33,6 @@ class RisingRiversTest {
             """;
 
     @Test
-    @ExpectedToFail(value = "while rivers rise, unsure chances are too low", withExceptions = AssertionError.class)
     void unsureChancesComeTrueAsOftenAsTheySay() {
         World world = World.load(Scenario.parse(YAML, "rivers"), null);
         ModelCache models = new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.QUICK, null);
