@@ -293,6 +293,15 @@ final class ChangepointHypothesis {
         return largest;
     }
 
+    /** How far its moves in one direction have gone by a moment, leaving out those in the other. */
+    float distanceToward(float direction, long millis) {
+        float sum = 0;
+        for (Move move : moves) {
+            sum += move.size() * direction > 0 ? move.reach(millis) : 0;
+        }
+        return Math.copySign(sum, direction);
+    }
+
     /** How far a usual follower goes between two moments. */
     float distance(long fromMillis, long toMillis) {
         return distance(fromMillis, toMillis, true);

@@ -105,12 +105,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
         return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
     }
 
-    /** From 0 to 1, how surely the hypotheses take the sensor most of a distance, from its last reading until now. */
+    /** From 0 to 1, how surely the hypotheses have moves that add up to most of a distance, whatever has undone them since. */
     final float chanceOfGoing(List<ChangepointHypothesis> hypotheses, float distance) {
         float sum = 0;
         for (ChangepointHypothesis hypothesis : hypotheses) {
-            place(hypothesis);
-            float part = hypothesis.distance(fromMillis, nowMillis) / distance;
+            float part = hypothesis.distanceToward(distance, atMillis) / distance;
             float goes = Math.clamp((part - LEAST_PART) / (MOST_PART - LEAST_PART), 0, 1);
             sum += goes * hypothesis.weight;
         }
