@@ -73,6 +73,7 @@ public final class ArmPolicy {
         int leastGapMillis = SharedBudget.leastGapMillis(budget);
         int burst = SharedBudget.burst(budget);
         int periodMillis = periods.millis(slot, setting.gatewayPerSecond(), setting.pollSeconds(), nowMillis);
+        int leapMillis = periods.leapMillis(slot, setting.gatewayPerSecond(), nowMillis);
         if (asked.isEmpty()) {
             // A new shard has yet to learn its demand, and a cancel is dear to undo.
             return held == null || !held.wasWatched() || held.terms().mostReports() == 1
@@ -83,18 +84,19 @@ public final class ArmPolicy {
                             leastGapMillis,
                             burst,
                             periodMillis,
-                            held.terms().leap());
+                            held.terms().leap(),
+                            leapMillis);
         }
         List<Double> edges = nearestFirst(asked, table.value(slot));
         double leap = leapOver(edges);
         double paybackMillis = 1000 * setting.price() / weightedStakes.applyAsDouble(slot);
         if (paybackMillis > ONCE_AGES * setting.maxAgeMillis()) {
-            return new Terms(edges, 1, leastGapMillis, burst, periodMillis, leap);
+            return new Terms(edges, 1, leastGapMillis, burst, periodMillis, leap, leapMillis);
         }
         // Whole gaps, so that arms can share their terms.
         double gaps = Math.min(paybackMillis, (double) setting.maxAgeMillis()) / leastGapMillis;
         int waitMillis = gaps < LEAST_SAVING_GAPS ? periodMillis : leastGapMillis * (int) gaps;
-        return new Terms(edges, Terms.MOST_REPORTS, leastGapMillis, burst, waitMillis, leap);
+        return new Terms(edges, Terms.MOST_REPORTS, leastGapMillis, burst, waitMillis, leap, leapMillis);
     }
 
     /**

@@ -13,6 +13,9 @@ import org.harbinger.core.table.SensorTable;
  */
 final class Periods {
     private static final double CAPACITY_SHARE = 0.1;
+    /** For the leaps of all at once. A storm takes only some across an edge, which leaves room for the other kinds' shards. */
+    private static final double LEAP_CAPACITY_SHARE = 0.5;
+
     private static final long SURVEY_MILLIS = 60_000;
     /** Demand changes while an arm lasts, so no sensor strays far from the average. */
     private static final double LEAST_FACTOR = 0.25;
@@ -36,16 +39,32 @@ final class Periods {
 
     /** A power of two seconds, so that arms can share their terms; or 0 where the gateway could hear all at once. */
     int millis(int slot, double gatewayPerSecond, double pollSeconds, long nowMillis) {
-        int gateway = table.gateway(slot);
-        if (gateway >= sensors.length || Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS) {
-            survey(nowMillis);
-        }
+        int gateway = surveyedGateway(slot, nowMillis);
         double evenSeconds = Math.min(pollSeconds / 2, sensors[gateway] / (CAPACITY_SHARE * gatewayPerSecond));
         double overUsual = roots[gateway] > 0
                 ? Math.sqrt(stakesPerSecond.applyAsDouble(slot)) * asked[gateway] / roots[gateway]
                 : 1;
         double seconds = evenSeconds * Math.clamp(1 / overUsual, LEAST_FACTOR, MOST_FACTOR);
         return seconds < LEAST_SECONDS ? 0 : 1000 << Math.getExponent(seconds * Math.sqrt(2));
+    }
+
+    /**
+     * The time over which a sensor's report of a leap is spread. A sensor cannot tell its own leap from a storm's, and cannot be
+     * told to hold back without a contact, so this must suit the case in which all leap at once.
+     */
+    int leapMillis(int slot, double gatewayPerSecond, long nowMillis) {
+        int gateway = surveyedGateway(slot, nowMillis);
+        double seconds = sensors[gateway] / (LEAP_CAPACITY_SHARE * gatewayPerSecond);
+        return Math.max(Terms.LEAST_LEAP_MILLIS, (int) (1000 * Math.ceil(seconds)));
+    }
+
+    /** A sensor's gateway, of which the survey is then up to date. */
+    private int surveyedGateway(int slot, long nowMillis) {
+        int gateway = table.gateway(slot);
+        if (gateway >= sensors.length || Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS) {
+            survey(nowMillis);
+        }
+        return gateway;
     }
 
     private void survey(long nowMillis) {

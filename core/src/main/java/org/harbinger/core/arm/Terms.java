@@ -7,11 +7,12 @@ import java.util.List;
  *
  * @param edges the most useful first
  */
-public record Terms(List<Double> edges, int mostReports, int gapMillis, int burst, int periodMillis, double leap) {
+public record Terms(
+        List<Double> edges, int mostReports, int gapMillis, int burst, int periodMillis, double leap, int leapMillis) {
     /** An arm's reports are numbered on from its probe, so the next probe leaves room for this many. */
     public static final int MOST_REPORTS = 63;
-    /** With the radio and the log, a leap shows in answers within ten seconds. */
-    public static final int LEAP_MILLIS = 8_500;
+    /** With the radio and the log, a leap that is reported this soon shows in answers within ten seconds. */
+    public static final int LEAST_LEAP_MILLIS = 8_500;
 
     public Terms {
         edges = List.copyOf(edges);
@@ -25,7 +26,8 @@ public record Terms(List<Double> edges, int mostReports, int gapMillis, int burs
                 gapMillis,
                 mostBurst > 0 ? Math.min(burst, mostBurst) : burst,
                 periodMillis,
-                leap);
+                leap,
+                leapMillis);
     }
 
     /** How many of its savings the sensor keeps for leaps and repeats. */

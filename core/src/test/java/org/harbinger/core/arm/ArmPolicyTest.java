@@ -10,7 +10,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.plan.SensorDemand;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArmPolicyTest {
     private static final ArmPolicy.Setting SETTING = new ArmPolicy.Setting(0.02, 3_600_000, 121, 50);
@@ -80,9 +79,15 @@ class ArmPolicyTest {
         assertThat(choose(Kind.PARKING_BAY, 1, new Asked(1, ranges)).leap()).isZero();
     }
 
+    @Test
+    void aLeapIsReportedWithinSecondsWhereTheGatewayHasRoom() {
+        Terms lone = choose(Kind.BIKE_DOCK, 4, new Asked(1, List.of(Range.atLeast(1), Range.atLeast(5))));
+
+        assertThat(lone.leapMillis()).isEqualTo(8_500);
+    }
+
     /** As many as a gateway of the stand-in city has of armed docks and monitors, when half of them report. */
     @Test
-    @ExpectedToFail("Nothing bounds how many of a gateway's sensors may leap at once")
     void sensorsThatLeapTogetherDoNotSwampTheirGateway() {
         SensorTable table = new SensorTable(625);
         for (int n = 0; n < 625; n++) {
@@ -94,7 +99,7 @@ class ArmPolicyTest {
 
         double ifAllLeapPerSecond = IntStream.range(0, table.slots())
                 .mapToObj(slot -> policy.choose(slot, null, SETTING, 0))
-                .mapToDouble(terms -> 1000.0 / (terms.leap() > 0 ? Terms.LEAP_MILLIS : terms.periodMillis()))
+                .mapToDouble(terms -> 1000.0 / (terms.leap() > 0 ? terms.leapMillis() : terms.periodMillis()))
                 .sum();
 
         assertThat(ifAllLeapPerSecond).isLessThan(0.8 * SETTING.gatewayPerSecond());

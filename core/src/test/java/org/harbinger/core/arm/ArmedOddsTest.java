@@ -18,7 +18,7 @@ class ArmedOddsTest implements ShardSearch.Odds {
     private static final int GAP_MILLIS = 300_000;
     private static final long HOUR_MILLIS = 3_600_000;
     private static final HeldArm ARM =
-            HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 0, 0), 1, 7, 0, null);
+            HeldArm.confirmed(new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 0, 0, Terms.LEAST_LEAP_MILLIS), 1, 7, 0, null);
 
     private final Arms arms = new Arms();
     private final ArmedOdds odds = new ArmedOdds(Kind.BIKE_DOCK, arms, this);
@@ -83,7 +83,7 @@ class ArmedOddsTest implements ShardSearch.Odds {
 
     @Test
     void aRushCastsDoubtUntilTheSensorsPeriodHasComeRound() {
-        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0, Terms.LEAST_LEAP_MILLIS);
         arms.set(0, HeldArm.confirmed(slow, 1, 7, 0, null).rushed(HOUR_MILLIS));
 
         assertThat(chance(Range.atLeast(5), HOUR_MILLIS)).isLessThan(0.9f);
@@ -94,7 +94,7 @@ class ArmedOddsTest implements ShardSearch.Odds {
     /** Seven in ten rises are undone by the time the sensor may speak again, and one in ten falls. */
     @Test
     void whatFollowsAReportIsLearntForEachDirection() {
-        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0, Terms.LEAST_LEAP_MILLIS);
         Random random = new Random(1);
         HeldArm rose = null;
         HeldArm fell = null;
@@ -121,7 +121,7 @@ class ArmedOddsTest implements ShardSearch.Odds {
     /** A replica that has just been copied holds 2,000 arms, of which one in twenty reports at its next look. */
     @Test
     void armsThatCameInASnapshotDoNotTeachThatEveryLookFindsACrossing() {
-        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0);
+        Terms slow = new Terms(List.of(4.5), 63, GAP_MILLIS, 3, 64_000, 0, Terms.LEAST_LEAP_MILLIS);
         HeldArm arm = HeldArm.confirmed(slow, 1, 7, 0, null);
         IntStream.range(0, 2_000).forEach(slot -> arms.set(slot, arm));
         long lookMillis = arm.mutedUntilMillis() + 16 * 64_000;
@@ -148,7 +148,8 @@ class ArmedOddsTest implements ShardSearch.Odds {
             }
         };
         ArmedOdds armed = new ArmedOdds(Kind.BIKE_DOCK, arms, spread);
-        HeldArm two = HeldArm.confirmed(new Terms(List.of(4.5, 9.5), 63, GAP_MILLIS, 3, 64_000, 2), 1, 7, 0, null);
+        HeldArm two = HeldArm.confirmed(
+                new Terms(List.of(4.5, 9.5), 63, GAP_MILLIS, 3, 64_000, 2, Terms.LEAST_LEAP_MILLIS), 1, 7, 0, null);
         List<Range> ranges = IntStream.of(-5, 2, 5, 6, 7, 9, 10, 12, 2_000)
                 .boxed()
                 .flatMap(min -> IntStream.of(-1, 3, 4, 6, 7, 9, 11, 5_000)

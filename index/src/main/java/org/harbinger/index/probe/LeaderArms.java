@@ -93,7 +93,7 @@ final class LeaderArms {
                 .setBurst(terms.getBurst())
                 .setPeriodMs(terms.getPeriodMs())
                 .setLeap(terms.getLeap())
-                .setLeapMs(Math.min(terms.getPeriodMs(), Terms.LEAP_MILLIS))
+                .setLeapMs(Math.min(terms.getPeriodMs(), ArmRows.leapMillis(terms)))
                 .setLifeMs((int) (lifeMillis + SPARE_LIFE_MILLIS))
                 .setTwoState(contents.kind().family() == Family.TWO_STATE)
                 .setTopic(contents.kind().name())

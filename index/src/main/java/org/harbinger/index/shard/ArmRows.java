@@ -25,6 +25,7 @@ public final class ArmRows {
                 .setBurst(terms.burst())
                 .setPeriodMs(terms.periodMillis())
                 .setLeap(terms.leap())
+                .setLeapMs(terms.leapMillis() == Terms.LEAST_LEAP_MILLIS ? 0 : terms.leapMillis())
                 .build();
     }
 
@@ -35,7 +36,13 @@ public final class ArmRows {
                 stored.getGapMs(),
                 stored.getBurst(),
                 stored.getPeriodMs(),
-                stored.getLeap());
+                stored.getLeap(),
+                leapMillis(stored));
+    }
+
+    /** The time within which a leap is to be reported. */
+    public static int leapMillis(ArmTerms stored) {
+        return Math.max(Terms.LEAST_LEAP_MILLIS, stored.getLeapMs());
     }
 
     static boolean hasAnythingToStore(SensorTable table, Arms arms, int slot) {
