@@ -25,6 +25,11 @@ final class StormBudget {
     private static final double EMPTY_SURCHARGE = 100;
     /** A read that a query waits for pays this part of the surcharge, so the others give way first. */
     private static final double AWAITED_PART = 0.1;
+    /**
+     * A few sentinel reads put a whole district's forecasts right, so they go before all others. They pay nothing until this many
+     * lower halves are spent, by when hardly any other read is admitted.
+     */
+    private static final double SENTINEL_CREDIT = 1.5;
 
     /** The storm's extent is estimated from a running sample of the sensors, which is renewed in this time. */
     private static final double SURVEY_SECONDS = 3;
@@ -37,7 +42,6 @@ final class StormBudget {
     private final Forecaster forecaster;
     private final Demand demand;
     private final double extraPerSensorSecond;
-    private final boolean twoStates;
 
     private int cursor;
     private double disturbedShare;
@@ -53,8 +57,7 @@ final class StormBudget {
         this.table = table;
         this.forecaster = forecaster;
         this.demand = demand;
-        twoStates = family == Family.TWO_STATE;
-        extraPerSensorSecond = (twoStates ? EXTRA_FOR_A_STATE : EXTRA_FOR_A_LEVEL) / Aim.HOUR_SECONDS;
+        extraPerSensorSecond = (family == Family.TWO_STATE ? EXTRA_FOR_A_STATE : EXTRA_FOR_A_LEVEL) / Aim.HOUR_SECONDS;
     }
 
     /** Takes the shard's usual reads a second. */
@@ -95,19 +98,8 @@ final class StormBudget {
 
     /** What a read costs beyond the price, in prices. */
     double surcharge(double disturbance, Purpose purpose) {
-        return partPaidBy(purpose) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent()) - 1);
-    }
-
-    /**
-     * A few sentinel reads of levels put a whole district's forecasts right, so they go before all others, and those repay what
-     * they take. A district of two states needs dozens, which would overrun the budget.
-     */
-    private double partPaidBy(Purpose purpose) {
-        return switch (purpose) {
-            case SENTINEL -> twoStates ? 1 : 0;
-            case QUERY -> AWAITED_PART;
-            default -> 1;
-        };
+        double spent = Math.max(0, spent() - (purpose == Purpose.SENTINEL ? SENTINEL_CREDIT : 0));
+        return (purpose == Purpose.QUERY ? AWAITED_PART : 1) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent) - 1);
     }
 
     /** How far into its lower half the bucket is. */

@@ -73,6 +73,16 @@ class StormBudgetTest {
     }
 
     @Test
+    void sentinelsGoFirstButCannotOverrunTheBudget() {
+        blow(BAYS / 4);
+        IntStream.range(0, 200).forEach(_ -> request(0, BAYS / 8, Purpose.QUERY));
+        assertThat(request(0, BAYS / 8, Purpose.QUERY)).isEqualTo(Reason.BUDGET);
+
+        assertThat(IntStream.range(0, 200).filter(_ -> request(0, BAYS / 8, Purpose.SENTINEL) == null))
+                .hasSizeBetween(5, 40);
+    }
+
+    @Test
     void errorsThatComeWhileReadsWaitTheirTurnDoNotLowerThePrice() {
         Town stale = new Town(BAYS);
         Query everywhere = Query.of("parking-bay", Area.EVERYWHERE, Range.atLeast(1), Mode.RELIABLE)
