@@ -47,6 +47,8 @@ final class LevelShiftResponse extends ShiftResponse {
     private float change;
     private float changeVariance;
     private boolean untested;
+    /** Whether the move had taken it to an end of its range at its last reading, like an empty dock. */
+    private boolean heldAtLimit;
 
     LevelShiftResponse(SensorModel model, Curve curve, Scale scale) {
         super(model, curve);
@@ -197,14 +199,14 @@ final class LevelShiftResponse extends ShiftResponse {
         float unseen = 0;
         float unseenVariance = 0;
         untested = !isFarFromAnchor(before);
+        heldAtLimit = before != 0 && withinRange(track.value, before) == 0;
         if (before != 0) {
             follows = followedDensity(hypothesis, usualBefore) / likelihoodOfLast(hypothesis, usualBefore);
             float shown = scale.between(track.anchorValue, track.value);
             float shared = variety(hypothesis) * before * before + hypothesis.variance(anchorMillis, fromMillis);
             float trust = shared / (shared + varianceFromAnchor() + hypothesis.stagger(anchorMillis, fromMillis));
-            boolean stopped = withinRange(track.value, before) == 0;
             gain = Math.clamp(1 + trust * (shown / before - 1), 0, 4);
-            if (stopped) {
+            if (heldAtLimit) {
                 // An empty dock has gone on moving unseen, and the more likely so the keener a follower it is.
                 gain = Math.max(gain, 1) + Maths.sqrt(hypothesis.uptake.variety()) / 2;
                 unseen = before * Math.max(0, gain - shown / before);
@@ -230,14 +232,28 @@ final class LevelShiftResponse extends ShiftResponse {
         }
         // The sensor's own distribution, moved, gives way to a plain bell as the doubt about the move outgrows it.
         float ownVariance = ownSpread * ownSpread;
-        float blurred = changeVariance / (changeVariance + ownVariance);
+        float moveVariance = heldAtLimit ? varianceFromLimit(hypothesis) : changeVariance;
+        float blurred = moveVariance / (moveVariance + ownVariance);
         float needed = scale.between(track.value, track.value + curve.changeTo(track.value, edge));
-        float spread = Maths.sqrt(ownVariance + changeVariance);
+        float spread = Maths.sqrt(ownVariance + moveVariance);
         float bell = Maths.sigmoid((ownChange + change - needed) * LOGISTIC_SPREAD / spread);
         float moved = blurred > 0.9f
                 ? bell
                 : curve.atLeast(track.value + scale.changeOf(track.value, change), edge, ageMillis);
         return alone + follows * (moved + blurred * (bell - moved) - alone);
+    }
+
+    /**
+     * The variance of the change of a sensor that is {@link #heldAtLimit}. However far it has gone unseen, it stays at the limit until
+     * the district moves back. Its gain then matters only for what is left of the move, since it gives back what it took.
+     */
+    private float varianceFromLimit(ChangepointHypothesis hypothesis) {
+        float before = sizeGain * hypothesis.distance(anchorMillis, fromMillis);
+        float since = sizeGain * hypothesis.distance(fromMillis, nowMillis);
+        float fromAnchor = variety(hypothesis) * Maths.square(before + since)
+                + gain * gain * hypothesis.variance(anchorMillis, nowMillis)
+                + varianceFromAnchor() / 2;
+        return since * before < 0 ? Math.min(fromAnchor, Maths.square(since / 2)) : 0;
     }
 
     @Override

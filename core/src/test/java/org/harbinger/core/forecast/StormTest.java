@@ -88,6 +88,23 @@ class StormTest {
         }
     }
 
+    @Test
+    void aDockThatTheStormHasEmptiedStaysEmptyWhileItLasts() {
+        Town town = calmTown(Kind.BIKE_DOCK);
+        blow(town, (_, calm) -> Math.max(0, calm - 12));
+        town.run(3 * MINUTE, 3);
+        IntPredicate justEmptied = slot -> slot < SIZE / 3 && town.truth(slot) == 0;
+        int[] slots = IntStream.range(0, SIZE)
+                .filter(justEmptied.and(slot -> town.forecaster.lastValue(slot) >= 10))
+                .toArray();
+        Arrays.stream(slots).forEach(town::read);
+        town.now += 10_000;
+
+        float[] hasABike = town.probabilities(Range.atLeast(1));
+
+        assertThat(Arrays.stream(slots).mapToDouble(slot -> hasABike[slot]).average().orElseThrow()).isLessThan(0.05);
+    }
+
     /** Their swings are all alike, so the scale is straight, and one distance for all leaves 9% on the wrong side. */
     @Test
     void largeSensorsMayGoFurtherThanSmallOnes() {
