@@ -17,6 +17,7 @@ import org.harbinger.core.softstate.SoftState;
  *
  * <p>Once continuous levels have moved, what matters is not a reading's age but whether it came before the move. A forecast from such a reading
  * guesses how far the sensor follows, and errs in quite another way than one that has seen it. So those are the two moved lines.
+ * A sensor that has been read since the move ended is forecast by its own curve again, and takes the calm lines.
  *
  * <p>It never reverses the order of a sensor's chances, so ranges still agree. Any thread may apply it.
  */
@@ -25,7 +26,7 @@ final class Calibrator {
      * What a forecast rests on.
      *
      * @param ageMillis of the sensor's last reading
-     * @param moved the chance that its district has moved
+     * @param moved the chance that its district has moved; for a continuous value, how far the forecast rests on that
      * @param predatesMove whether that reading is from before the move
      */
     record Basis(long ageMillis, float moved, boolean predatesMove) {}
@@ -217,7 +218,7 @@ final class Calibrator {
         return 0.55f * (1 + Math.abs(logOdds) / SUREST);
     }
 
-    /** Cells shift together: most if their knots are near, and somewhat across lines. They shift further after a move. */
+    /** Cells shift together: most if their knots are near, and somewhat across lines. They shift further after a move, where each line has a sharpness of its own. */
     private static float[][] covariance(FloatUnaryOperator deviationAt, float sharpness) {
         float[] deviations = new float[CELLS];
         float[] sharpenings = new float[CELLS];
@@ -233,7 +234,7 @@ final class Calibrator {
                 int bitsApart = Integer.bitCount((a / KNOTS.length) ^ (b / KNOTS.length));
                 float alike = Maths.exp(-knotsApart / 3f - bitsApart);
                 covariance[a][b] =
-                        deviations[a] * deviations[b] * alike + sharpenings[a] * sharpenings[b] * Maths.exp(-bitsApart);
+                        deviations[a] * deviations[b] * alike + (bitsApart == 0 ? sharpenings[a] * sharpenings[b] : 0);
             }
         }
         return covariance;

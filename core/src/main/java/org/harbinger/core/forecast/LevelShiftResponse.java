@@ -243,6 +243,12 @@ final class LevelShiftResponse extends ShiftResponse {
         return alone + follows * (moved + blurred * (bell - moved) - alone);
     }
 
+    @Override
+    float partOfMovesFromPlace() {
+        float shared = change * change + changeVariance;
+        return follows * shared / (shared + ownSpread * ownSpread);
+    }
+
     /**
      * The variance of the change of a sensor that is {@link #heldAtLimit}. However far it has gone unseen, it stays at the limit until
      * the district moves back. Its gain then matters only for what is left of the move, since it gives back what it took.

@@ -52,6 +52,7 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     private long otherFromMillis;
 
     private float otherChance;
+    private float partOfMoves;
 
     ShiftResponse(SensorModel model, Curve curve) {
         this.model = model;
@@ -92,9 +93,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone. */
     final float atLeast(List<ChangepointHypothesis> hypotheses, double edge, float alone) {
         float sum = 0;
+        partOfMoves = 0;
         for (ChangepointHypothesis hypothesis : hypotheses) {
             place(hypothesis);
             float chance = atLeastFromPlace(hypothesis, edge, alone);
+            partOfMoves += hypothesis.weight * partOfMovesFromPlace();
             if (otherChance * hypothesis.weight > LEAST_CHANCE) {
                 fromMillis = otherFromMillis;
                 chance += otherChance * (atLeastFromPlace(hypothesis, edge, alone) - chance);
@@ -103,6 +106,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
         }
         // Values near the limits of a float can overflow.
         return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
+    }
+
+    /** From 0 to 1, how far the last {@link #atLeast} rested on the district's moves, and not on the sensor's own curve. */
+    final float partOfMoves() {
+        return partOfMoves > 0 ? Math.min(1, partOfMoves) : 0; // Absurd values can make it NaN.
     }
 
     /** From 0 to 1, how surely the hypotheses have moves that add up to most of a distance, whatever has undone them since. */
@@ -180,6 +188,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     abstract boolean isFarFromAnchor(float distance);
 
     abstract float atLeastFromPlace(ChangepointHypothesis hypothesis, double edge, float alone);
+
+    /** As {@link #partOfMoves}, for the last {@link #atLeastFromPlace}. */
+    float partOfMovesFromPlace() {
+        return 1;
+    }
 
     abstract float teachFromPlace(ChangepointHypothesis hypothesis, double value, LearningRules rules);
 

@@ -99,7 +99,8 @@ final class StormBudget {
     /** What a read costs beyond the price, in prices. */
     double surcharge(double disturbance, Purpose purpose) {
         double spent = Math.max(0, spent() - (purpose == Purpose.SENTINEL ? SENTINEL_CREDIT : 0));
-        return (purpose == Purpose.QUERY ? AWAITED_PART : 1) * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent) - 1);
+        return (purpose == Purpose.QUERY ? AWAITED_PART : 1)
+                * (StrictMath.pow(1 + EMPTY_SURCHARGE, disturbance * spent) - 1);
     }
 
     /** How far into its lower half the bucket is. */

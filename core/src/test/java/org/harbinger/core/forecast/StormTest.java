@@ -102,7 +102,11 @@ class StormTest {
 
         float[] hasABike = town.probabilities(Range.atLeast(1));
 
-        assertThat(Arrays.stream(slots).mapToDouble(slot -> hasABike[slot]).average().orElseThrow()).isLessThan(0.05);
+        assertThat(Arrays.stream(slots)
+                        .mapToDouble(slot -> hasABike[slot])
+                        .average()
+                        .orElseThrow())
+                .isLessThan(0.05);
     }
 
     /** Their swings are all alike, so the scale is straight, and one distance for all leaves 9% on the wrong side. */
