@@ -34,6 +34,11 @@ record Outlook(
     /** What is known of a district's moves goes stale in about this long, so a later reading would tell it anyway. */
     private static final float NOTICE_SECONDS = 100;
 
+    /** Between these parts of a distance, a hypothesis goes from missing it to having it. A few sensors show it no more exactly. */
+    private static final float LEAST_PART = 0.6f;
+
+    private static final float MOST_PART = 0.8f;
+
     private static final float LEAST_RAMPING_SHARE = 0.8f;
     private static final float LEAST_TEST_SECONDS = 0.02f;
     private static final float MOST_TEST_SECONDS = 5;
@@ -126,6 +131,17 @@ record Outlook(
     /** The chance that the district has turned since a time. */
     float turnedSince(long millis) {
         return ChangepointHypotheses.turnedSince(hypotheses, millis);
+    }
+
+    /** From 0 to 1, how surely its hypotheses have moves that add up to most of a distance, whatever has undone them since. */
+    float chanceOfGoing(float distance, long atMillis) {
+        float sum = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            float part = hypothesis.distanceToward(distance, atMillis) / distance;
+            float goes = Math.clamp((part - LEAST_PART) / (MOST_PART - LEAST_PART), 0, 1);
+            sum += goes * hypothesis.weight;
+        }
+        return sum;
     }
 
     /** How far its hypotheses have gone, or soon will. */

@@ -20,11 +20,6 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     private static final long STAGGER_REACH_MILLIS = 150_000;
     private static final float LEAST_CHANCE = 0.02f;
 
-    /** Between these parts of a distance, a hypothesis goes from missing it to having it. A few sensors show it no more exactly. */
-    private static final float LEAST_PART = 0.6f;
-
-    private static final float MOST_PART = 0.8f;
-
     final SensorModel model;
     final Track track;
     final Curve curve;
@@ -111,17 +106,6 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** From 0 to 1, how far the last {@link #atLeast} rested on the district's moves, and not on the sensor's own curve. */
     final float partOfMoves() {
         return partOfMoves > 0 ? Math.min(1, partOfMoves) : 0; // Absurd values can make it NaN.
-    }
-
-    /** From 0 to 1, how surely the hypotheses have moves that add up to most of a distance, whatever has undone them since. */
-    final float chanceOfGoing(List<ChangepointHypothesis> hypotheses, float distance) {
-        float sum = 0;
-        for (ChangepointHypothesis hypothesis : hypotheses) {
-            float part = hypothesis.distanceToward(distance, atMillis) / distance;
-            float goes = Math.clamp((part - LEAST_PART) / (MOST_PART - LEAST_PART), 0, 1);
-            sum += goes * hypothesis.weight;
-        }
-        return sum;
     }
 
     /** Corrects the hypothesis by a reading, and returns the reading's likelihood under it as it was. */

@@ -71,6 +71,19 @@ class ObservedShiftsTest {
     }
 
     @Test
+    void aRiseThatHasBeenUndoneIsNotTakenForALostOne() {
+        ChangepointHypotheses belief = new ChangepointHypotheses();
+        belief.adopt(new ChangepointHypothesis(1)
+                .then(Move.step(START, 40, 1), 1)
+                .then(Move.step(START + 10 * MINUTE, -40, 1), 1));
+        now += 11 * MINUTE;
+        Outlook outlook = Outlook.of(belief, now, 1, 1);
+
+        assertThat(outlook.chanceOfGoing(40, now)).isEqualTo(1);
+        assertThat(outlook.chanceOfGoing(100, now)).isZero();
+    }
+
+    @Test
     void aCopyCarriesOnInTheMiddleOfARun() {
         read(4, CALM, 20, 60);
         ByteBuffer stored = ByteBuffer.allocate(shifts.bytes());
