@@ -83,6 +83,12 @@ final class Targets {
                         "true matches rejected",
                         measured(score.storm().rejected()),
                         0.01);
+                // Bays turn over so fast in a rush hour that even the poller rejects several times 1%.
+                add(
+                        "storm, from 1 minute, " + kind,
+                        "true matches rejected, beside the poller",
+                        measured(score.storm().rejected()),
+                        pollersRejected(kind));
                 targets.add(Gates.calibration("storm, from 2 minutes, " + kind, score, Score.Period.STORM));
                 targets.add(Gates.calibration("storm, as it leaves, " + kind, score, Score.Period.STORM_LEAVING));
                 unchecked = unchecked.plus(score.storm().unchecked());
@@ -90,6 +96,11 @@ final class Targets {
         }
         add("storm, from 2 minutes", "storm sensors unchecked", measured(unchecked), 0.2);
         addSlices("storm", "slices failed from 5 minutes", Slice.Part.SETTLED_STORM);
+    }
+
+    private double pollersRejected(String kind) {
+        Score.OfKind polled = poll.kinds().get(kind);
+        return polled == null ? Double.NaN : measured(polled.storm().rejected());
     }
 
     private static double measured(Share share) {
@@ -120,6 +131,12 @@ final class Targets {
                     0);
         }
         add("recovery", "contacts over the fault-free ones", ratio(orphaned, spared), 1.1);
+        // Rebuilding anything would contact sensors that the twin leaves alone.
+        add(
+                "recovery",
+                "sensors contacted over the fault-free ones",
+                (double) orphaned.contacted() / spared.contacted(),
+                1.1);
         add("recovery", "seconds until answers are whole", (double) wholeAgainMillis / 1e3, 2);
         add("recovery", "seconds until there are three copies", repairSeconds, 120);
     }
