@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadCache {
     // Together these bound the cache at about 2 MB.
     private static final int SLOTS = 256;
-    private static final int MOST_REQUEST_BYTES = 2 << 10;
+    static final int MOST_REQUEST_BYTES = 2 << 10;
     private static final int MOST_HEADERS = 32;
 
     private static final byte[] START = "GET /".getBytes(ISO_8859_1);

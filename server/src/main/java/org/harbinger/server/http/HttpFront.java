@@ -1,5 +1,7 @@
 package org.harbinger.server.http;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -66,6 +68,9 @@ public final class HttpFront implements AutoCloseable {
     private static final int TLS_CONNECTION_BYTES = 32 << 10;
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
     private static final int SEND_BUFFER_BYTES = 192 << 10;
+    /** Netty's would shrink to fit the last requests, and a slightly longer one would then take two reads and miss the cache. */
+    private static final RecvByteBufAllocator READ_BUFFERS =
+            new AdaptiveRecvByteBufAllocator(HeadCache.MOST_REQUEST_BYTES, HeadCache.MOST_REQUEST_BYTES, 64 << 10);
 
     /** Lets a request in and names its caller, or throws a {@link Refusal}. Called on every loop. */
     public interface Guard {
@@ -139,6 +144,7 @@ public final class HttpFront implements AutoCloseable {
                 .channel(NettyTransport.serverChannel())
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
                 .handler(new ConnectionLimiter(channels, maxConnections))
                 .childHandler(new ChannelInitializer<>() {
                     @Override

@@ -140,6 +140,16 @@ class HeadCacheTest implements Route.OnLoop {
     }
 
     @Test
+    void aLongRepeatAfterManyShortOnesIsNotParsedEither() throws IOException {
+        for (int i = 0; i < 100; i++) {
+            ask(search("short", "flood"));
+        }
+
+        assertThat(ask(search("long".repeat(100), "flood"))).startsWith("HTTP/1.1 429");
+        assertThat(parsed).hasValue(0);
+    }
+
+    @Test
     void aRepeatThatAsksToCloseIsClosed() throws IOException {
         for (int i = 0; i < 3; i++) {
             socket.close();
