@@ -345,7 +345,7 @@ class HeldUpLimitsTest {
         Map<String, String> greedy = newApp();
         String honestPage = nextPage(all, honest);
         String greedyPage = nextPage(all, greedy);
-        server.pull(Lever.STOP_CLOCK);
+        stopClockUnderLeases(all);
 
         for (int first = 0; first < 115; first++) {
             List<Callable<String>> listings = new ArrayList<>();
@@ -363,6 +363,19 @@ class HeldUpLimitsTest {
             assertThat(ask(http2, greedyPage, greedy)).contains("\"status\":410");
             assertThat(ask(http2, honestPage, honest)).contains(ANSWERED);
         }
+    }
+
+    /**
+     * While the clock stands, at most one more batch of reads is confirmed. A shard that had no lease at that moment would then
+     * hold up every search for seconds, so this tries until two in a row are complete.
+     */
+    private void stopClockUnderLeases(String search) throws Exception {
+        String complete = "\"complete\":true";
+        do {
+            server.pull(Lever.START_CLOCK);
+            var _ = nextPage(search, Map.of());
+            server.pull(Lever.STOP_CLOCK);
+        } while (!ask(false, search, Map.of()).contains(complete) || !ask(true, search, Map.of()).contains(complete));
     }
 
     private String nextPage(String search, Map<String, String> app) throws Exception {
