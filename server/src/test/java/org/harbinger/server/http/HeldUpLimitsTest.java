@@ -375,7 +375,8 @@ class HeldUpLimitsTest {
             server.pull(Lever.START_CLOCK);
             var _ = nextPage(search, Map.of());
             server.pull(Lever.STOP_CLOCK);
-        } while (!ask(false, search, Map.of()).contains(complete) || !ask(true, search, Map.of()).contains(complete));
+        } while (!ask(false, search, Map.of()).contains(complete)
+                || !ask(true, search, Map.of()).contains(complete));
     }
 
     private String nextPage(String search, Map<String, String> app) throws Exception {
