@@ -28,6 +28,8 @@ import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One boot of one gateway: the rules of gateway.proto, between a network and a {@link Radio}. Pass it to {@code
@@ -42,6 +44,7 @@ public final class Relay implements Receiver {
     /** A probe whose deadline is further off than this is ignored, so that none is remembered for long. */
     public static final long LONGEST_DEADLINE_MILLIS = 120_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     private static final int MOST_TIMEOUT_MILLIS = 1_000;
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
@@ -70,6 +73,7 @@ public final class Relay implements Receiver {
     private long deafUntilMillis;
     private long offered;
     private long reportsHeard;
+    private long superseded;
     private boolean waitingForAirtime;
 
     private record Key(String sensor, long seq) {}
@@ -210,6 +214,9 @@ public final class Relay implements Receiver {
 
     private void answer(Peer from, Request request) {
         if (!generations.admits(new ClusterGeneration(request.getCluster(), request.getGeneration()))) {
+            if (Long.bitCount(++superseded) == 1) {
+                LOG.warn("Ignored a server's request, {} so far: {}", superseded, GenerationFence.SUPERSEDED);
+            }
             return;
         }
         Asker asker = new Asker(from, request);
