@@ -171,7 +171,7 @@ Their author wrote this table, and nobody else has checked it yet.
 
 | Test | Mend |
 |---|---|
-| `RandomDisastersTest` | Its operator, writers and judge are those of 0.2.0 again, behind the [fence](generations.md) that our clients have. It also spares one holder of the metadata where it would have destroyed them all, as in seed 10. |
+| `RandomDisastersTest` | Its operator, writers and judge are those of 0.2.0 again, behind the [fence](generations.md) that our clients have. It also spares one holder of the metadata where it would have destroyed them all, as in seed 10. Seeds 0 to 5 and 8 to 12 pass. |
 | `ReturningLostServerTest`, `WipedSurvivorTest` | The three cases with the old token are back, as expected failures. Those with the new token also check that a client refuses the old generation. |
 | `BlankLearnerTest` | `DiagnosisTest` has the fixed reports that were asked for. |
 | `PlacementTest` | Each new server must have a replica after the first 600 queries. |

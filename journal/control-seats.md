@@ -97,7 +97,7 @@ Answers never stopped being whole, because a read no longer needs a leader. Writ
 
 [Generations](generations.md) fence the old cluster off from the clients and gateways that have seen the new one. A wiped server [no longer waits](bugs/wiped-pair-of-seeds.md) for seeds that were removed.
 
-We traced the four seeds again on b4e76da3. Seed 20000019 needed no step there, and 20000037 needed only those new seeds. In the other two, every stuck group had both destroyed servers as members, and at least one more that had lost power.
+We traced the four seeds again on b4e76da3. Seed 20000019 needed no step there, and 20000037 needed only those new seeds, and needs none since. In the other two, every stuck group had both destroyed servers as members, and at least one more that had lost power.
 
 | Seed | The third loss of power came after |
 |---|---|

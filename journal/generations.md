@@ -25,18 +25,18 @@ The number is twice the recovery epoch, plus one if the cluster has ever had a s
 
 - The generation is taken before a request is served. A server can be written off and rejoin while it still holds an answer from its old data.
 - A server of the current cluster may be a moment late in hearing of a recovery. Its reply is refused too, and the client asks another. A write may have been saved there, so it counts as in doubt, and is repeated with its ticket.
+- Refusals state it too. At first only the routes' handlers did. The old cluster's 401 for the new token was then final, and a pusher whose key the new cluster had revoked learnt nothing from it.
 - A paused gateway still gets requests for its status. So it learns of the new cluster as soon as a forced shard has a leader, long before the operator resumes it.
 - A gateway does not answer the old cluster at all. That one then calls it silent and charges nothing, and cannot mark a sensor's report as saved.
 
 ## Tests
 
 `RandomDisastersTest` has its form of 0.2.0 again. The operator says at once that the old cluster has stopped, writers keep their token, and one judge holds every answer to one history.
-The only difference is that its traffic goes through the clients' fence. Its six seeds passed as first written. `SuccessionTest` has the gateways, and `GenerationsTest` and `client.test.js` have the clients.
+The only difference is that its traffic goes through the clients' fence. Its six seeds passed as first written. But seed 4 has since shifted, and passes with the fence taken out too. So the directed tests are the evidence, and each fails without the fence. `SuccessionTest` has the gateways, and `GenerationsTest` and `client.test.js` have the clients.
 
 ## What is left
 
 - A client or gateway that has seen only the old cluster takes it for the real one. Each command is such a client, and is protected only by the new token. Three expected failures in `ReturningLostServerTest` and `WipedSurvivorTest` show that.
 - A gateway stores nothing, so a restart opens it to the old cluster until the new one calls, within 10 s if that is running.
-- A refusal of a key or token is made before the route's handler, and states no generation. So a 401 from the old cluster is final, and one from the new cluster teaches a pusher nothing.
 - A recovery that is forced on the old cluster later gets the higher number, and wins. So does one whose clock was far ahead.
 - A restore into a new cluster has another id, and fences nothing.

@@ -98,7 +98,6 @@ public final class ApiServer implements AutoCloseable {
 
         operators = new OperatorRequests(clock, host.queryLoops(), node, gatekeeper);
         routes.replaceAll(operators::guard);
-        routes.replaceAll(new GenerationHeader(() -> node.topology().generation())::addTo);
         front = new HttpFront(host, node::queueOf, routes, gatekeeper, metrics);
 
         metrics.gauge("http.connections", "Open connections from clients", front::connections);

@@ -2,9 +2,11 @@ package org.harbinger.server;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
@@ -35,6 +37,10 @@ final class Gatekeeper implements HttpFront.Guard {
     private final Quota whileWarmingUp = new Quota(System.nanoTime());
     /** By the name of a key that exists or once did, so only the operator can make it grow. */
     private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
+
+    private record Encoded(ClusterGeneration generation, AsciiString text) {}
+
+    private volatile @Nullable Encoded lastStated;
 
     Gatekeeper(IndexNode node, StandInToken standIn, Origins origins) {
         this.node = node;
@@ -76,6 +82,17 @@ final class Gatekeeper implements HttpFront.Guard {
                             + " and any proxy passes on the browser's Host header");
         }
         return checkApp(metadata, secret);
+    }
+
+    @Override
+    public AsciiString generation() {
+        ClusterGeneration generation = node.topology().generation();
+        Encoded encoded = lastStated;
+        if (encoded == null || !encoded.generation.equals(generation)) {
+            encoded = new Encoded(generation, AsciiString.of(generation.toString()));
+            lastStated = encoded;
+        }
+        return encoded.text;
     }
 
     /** Any other scheme is the login of a proxy, which passes it on. */

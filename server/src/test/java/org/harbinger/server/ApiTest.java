@@ -123,7 +123,11 @@ class ApiTest {
     }
 
     @Test
-    void answersAndTheRefusalOfALookUpStateTheClustersGeneration() throws Exception {
+    void answersAndRefusalsStateTheClustersGeneration() throws Exception {
+        assertThat(fetch("GET", SEARCH, "", Map.of("X-Api-Key", "revoked"))
+                        .headers()
+                        .firstValue("harbinger-generation"))
+                .isPresent();
         Map<String, String> operator = Map.of("Authorization", "Bearer " + token);
         for (String target : List.of(SEARCH, "/v1/kinds", "/v1/sensors/nobody/estimate")) {
             var headers = fetch("GET", target, "", operator).headers();

@@ -5,7 +5,9 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.util.AsciiString;
 import java.util.Objects;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.wire.Parameters;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * that caller until it is {@linkplain #finish finished} and its handler has returned.
  */
 abstract class Exchange {
+    private static final AsciiString GENERATION = AsciiString.cached(ClusterGeneration.HEADER);
+
     private final HttpFront front;
     private final HttpLane lane;
     private final Turn turn;
@@ -30,6 +34,7 @@ abstract class Exchange {
     private final ClientDeadline deadline;
 
     private @Nullable Route route;
+    private @Nullable AsciiString generation;
     /** Null unless the request was let in, and has no reply yet. */
     private @Nullable Request request;
 
@@ -82,6 +87,8 @@ abstract class Exchange {
             if (route == null) {
                 return Cors.replyToOtherMethod(method, match);
             }
+            // Taken first, so that an answer from old data never bears a generation joined meanwhile.
+            generation = front.guard().generation();
             String caller = front.guard().check(route.access(), headers);
             memory.chargeTo(caller, route.access());
             if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
@@ -201,6 +208,9 @@ abstract class Exchange {
         deadline.restart(System.nanoTime());
         try {
             Reply reply = memory.hold(made);
+            if (generation != null) {
+                reply.with(GENERATION, generation);
+            }
             if (route != null && route.access() == Route.Access.APP) {
                 Cors.allowAnyOrigin(reply);
             }

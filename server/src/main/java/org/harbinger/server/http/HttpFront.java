@@ -15,6 +15,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AsciiString;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Descriptors;
@@ -75,6 +77,11 @@ public final class HttpFront implements AutoCloseable {
     /** Lets a request in and names its caller, or throws a {@link Refusal}. Called on every loop. */
     public interface Guard {
         String check(Route.Access access, HttpHeaders headers);
+
+        /** The {@link ClusterGeneration} to state in the reply to a request that arrives now, if there is any. */
+        default @Nullable AsciiString generation() {
+            return null;
+        }
     }
 
     /** Told of each reply once it is sent. Called on every loop. */
