@@ -24,8 +24,6 @@ class ServiceOddsTest implements ShardSearch.Odds {
     private final int slot = table.add(Sensor.of("d", "k", "g", 0, 0), 1);
     private final ShardSearch search = new ShardSearch(table, new ServiceOdds(table, this, _ -> 12));
 
-    private boolean ramping;
-
     ServiceOddsTest() {
         table.setReading(slot, 12, 1, READ_MILLIS, 0);
     }
@@ -36,16 +34,6 @@ class ServiceOddsTest implements ShardSearch.Odds {
                 .isLessThan(0.5f);
         assertThat(search.probability(slot, Range.atMost(19), READ_MILLIS + 5_000))
                 .isGreaterThan(0.5f);
-    }
-
-    @Test
-    void aLevelOnARampMayCrossAnEdgeWithinSecondsButIsNotSureAgainstAFreshReading() {
-        ramping = true;
-
-        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 5_000))
-                .isEqualTo(0.89f);
-        assertThat(search.probability(slot, Range.atLeast(20), READ_MILLIS + 6_000))
-                .isEqualTo(0.99f);
     }
 
     @Test
@@ -109,11 +97,6 @@ class ServiceOddsTest implements ShardSearch.Odds {
     @Override
     public long lastReadMillis(int slot) {
         return READ_MILLIS;
-    }
-
-    @Override
-    public boolean isRamping(int slot) {
-        return ramping;
     }
 
     @Override
