@@ -111,6 +111,9 @@ public final class RealHost implements Host, Network, Closeable {
         int networkLoops = Math.ceilDiv(threads, CORES_PER_NETWORK_LOOP);
         this.network = disk == null ? state : startLoops("network", networkLoops, Thread.NORM_PRIORITY, 0);
         this.gateways = disk == null ? state : startLoops("gateway", networkLoops, BEHIND_QUERIES, GATEWAY_REST_NANOS);
+        if (disk != null) {
+            state.group.forEach(loop -> Cork.install(loopOf((EventLoop) loop)));
+        }
         this.background = newPool("background", Math.max(2, threads), BACKGROUND_PRIORITY);
         this.longQueries = newPool("long-query", Math.max(2, threads), Thread.NORM_PRIORITY);
     }

@@ -151,7 +151,16 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
             return;
         }
         usedByOtherThreads = true;
-        if (waitingBytes.get() >= BATCH_BYTES || !drainDue.getAndSet(true)) {
+        if (waitingBytes.get() >= BATCH_BYTES) {
+            loop.execute(this::drain);
+        } else {
+            Cork.flushSoon(this);
+        }
+    }
+
+    /** Has the loop write the frames that are waiting, unless it is about to. */
+    void flush() {
+        if (!drainDue.getAndSet(true)) {
             loop.execute(this::drain);
         }
     }
