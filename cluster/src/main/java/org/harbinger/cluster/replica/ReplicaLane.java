@@ -16,6 +16,7 @@ import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Charter;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Envelope;
+import org.harbinger.cluster.wire.LogRecord;
 import org.harbinger.cluster.wire.Standing;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ final class ReplicaLane {
     private long durableTicket;
     private long lastWaiter;
     private boolean awaitingDisk;
+    private boolean logFlushDue;
     private int snapshots;
     private boolean leaving;
     private boolean closed;
@@ -242,6 +244,18 @@ final class ReplicaLane {
 
     void send(String toServer, Envelope envelope) {
         outbox.add(toServer, envelope);
+    }
+
+    /** Adds a record to the log and gives its ticket. All the records of one turn of the loop share an fsync. */
+    long append(LogRecord record, boolean soleCopy) {
+        if (!logFlushDue) {
+            logFlushDue = true;
+            loop.execute(() -> {
+                logFlushDue = false;
+                server.log().flush();
+            });
+        }
+        return server.log().append(record, soleCopy);
     }
 
     boolean isSnapshotting() {

@@ -91,7 +91,7 @@ public final class SharedLog {
     }
 
     /**
-     * Queues a record, which is durable once {@link #durableTicket} has reached the result.
+     * Queues a record, which is durable once {@link #durableTicket} has reached the result. A {@link #flush} must follow.
      *
      * @param soleCopy whether no other server need hold it, so that it also waits for {@link SyncMarks a mark}
      */
@@ -100,13 +100,17 @@ public final class SharedLog {
         synchronized (this) {
             queue.add(record);
             queuedBytes.addAndGet(sizeBytes);
-            if (!writing) {
-                writing = true;
-                host.diskWriter().execute(this::writeNext);
-            }
             lastTicket++;
             lastSoleTicket = soleCopy ? lastTicket : lastSoleTicket;
             return lastTicket;
+        }
+    }
+
+    /** Starts to write what is queued. Calling this once after many records lets them share one fsync. */
+    public synchronized void flush() {
+        if (!writing && !queue.isEmpty()) {
+            writing = true;
+            host.diskWriter().execute(this::writeNext);
         }
     }
 
