@@ -2,6 +2,7 @@ package org.harbinger.index.probe;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Group;
@@ -26,6 +27,7 @@ public final class Probers implements ShardLeader.Factory {
     private final Supplier<Topology> topology;
     private final GatewayPort port;
     private final List<BatchTimer> timers;
+    private final List<BatchTimer> offBeatTimers;
 
     public Probers(Host host, ServerClock clock, Rpc rpc, Replicas replicas, Supplier<Topology> topology) {
         this.host = host;
@@ -36,19 +38,33 @@ public final class Probers implements ShardLeader.Factory {
         this.timers = host.loops().stream()
                 .map(loop -> new BatchTimer(loop, host.clock(), 0))
                 .toList();
-        rpc.register(
-                Service.READ_SENSORS.number(),
-                new ReadRequests(rpc, host.networkLoop(), timers.getFirst(), this::onLeader));
+        this.offBeatTimers = host.loops().stream()
+                .map(loop -> new BatchTimer(loop, host.clock(), BatchTimer.PERIOD_NANOS / 2))
+                .toList();
+        rpc.register(Service.READ_SENSORS.number(), new ReadRequests(rpc, host.loops(), this::onLeader));
     }
 
     @Override
     public ShardLeader start(Group group, ShardState state) {
-        return new Prober(group, batched(group), state, host.newRandom().nextLong() | 1, clock, port, topology);
+        return new Prober(
+                group,
+                batched(group),
+                betweenBatches(group),
+                state,
+                host.newRandom().nextLong() | 1,
+                clock,
+                port,
+                topology);
     }
 
     @Override
     public BatchTimer batched(Group group) {
         return timers.get(host.loops().indexOf(group.loop()));
+    }
+
+    @Override
+    public Executor betweenBatches(Group group) {
+        return offBeatTimers.get(host.loops().indexOf(group.loop()));
     }
 
     private CompletableFuture<ReadsReply> onLeader(AskReads ask) {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Batcher;
@@ -18,22 +19,31 @@ import org.harbinger.runtime.Loop;
 
 /** Takes the asks of waiting queries to this server's leaders, and sends back together the replies that are ready. */
 public final class ReadRequests implements Rpc.Handler {
-    private static final long REPLY_GAP_NANOS = 2_000_000;
+    /** A receipt only shows that this server is still up, so all of them leave together, this often. */
+    private static final long RECEIPT_PERIOD_NANOS = 500_000_000;
 
     private record Addressed(String server, ReadsReply reply) {}
 
     private final Rpc rpc;
-    private final BatchTimer batchTimer;
     private final Function<AskReads, CompletableFuture<ReadsReply>> leaders;
-    private final Batcher<Addressed> replies;
+    private final List<Loop> loops;
+    /** One for each loop, so that its replies leave in one packet with its notices of the entries that they waited for. */
+    private final List<Batcher<Addressed>> replies;
 
-    /** {@code leaders} fails an ask for a shard that this server does not lead. */
-    public ReadRequests(
-            Rpc rpc, Loop loop, BatchTimer batchTimer, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
+    private final AtomicReference<CompletableFuture<ByteString>> nextReceipt =
+            new AtomicReference<>(new CompletableFuture<>());
+
+    /** {@code leaders} answers on one of the {@code loops}, or fails an ask for a shard that this server does not lead. */
+    public ReadRequests(Rpc rpc, List<Loop> loops, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
         this.rpc = rpc;
-        this.batchTimer = batchTimer;
         this.leaders = leaders;
-        this.replies = new Batcher<>(loop, REPLY_GAP_NANOS, this::send);
+        this.loops = loops;
+        this.replies =
+                loops.stream().map(loop -> new Batcher<>(loop, 0, this::send)).toList();
+        loops.getFirst()
+                .repeat(
+                        RECEIPT_PERIOD_NANOS,
+                        () -> nextReceipt.getAndSet(new CompletableFuture<>()).complete(ByteString.EMPTY));
     }
 
     @Override
@@ -43,12 +53,21 @@ public final class ReadRequests implements Rpc.Handler {
                 ReadsReply.Builder answer = failure == null
                         ? reply.toBuilder()
                         : ReadsReply.newBuilder().setNotLeading(true);
-                replies.add(new Addressed(
-                        fromServer, answer.setTicket(ask.getTicket()).build()));
+                nearestBatcher()
+                        .add(new Addressed(
+                                fromServer, answer.setTicket(ask.getTicket()).build()));
             });
         }
-        // The receipt leaves along with the beat's entries.
-        return CompletableFuture.supplyAsync(() -> ByteString.EMPTY, batchTimer);
+        return nextReceipt.get();
+    }
+
+    private Batcher<Addressed> nearestBatcher() {
+        for (int i = 1; i < loops.size(); i++) {
+            if (loops.get(i).inLoop()) {
+                return replies.get(i);
+            }
+        }
+        return replies.getFirst();
     }
 
     private void send(List<Addressed> ready) {

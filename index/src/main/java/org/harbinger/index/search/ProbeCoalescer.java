@@ -4,11 +4,14 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.harbinger.api.Query;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
@@ -38,7 +41,7 @@ final class ProbeCoalescer {
     private static final int REPLY_MILLIS = 10;
 
     private static final long LEAST_WAIT_NANOS = BatchTimer.PERIOD_NANOS + EARLY_NANOS;
-    /** By then every ask in it has ended. The receipt only tells at once of a server that is down. */
+    /** Far longer than a leader holds a receipt back. */
     private static final Duration RECEIPT_TIMEOUT = Duration.ofMillis(Query.MAX_WAIT_MILLIS);
 
     /** One query's wish. {@code wake} runs on its loop, with null if the leader could not be asked in time. */
@@ -86,6 +89,9 @@ final class ProbeCoalescer {
     private final List<Parked> arrivals = new ArrayList<>();
     private final Map<Long, Ask> byTicket = new LinkedHashMap<>();
     private final Map<Wish, Ask> newestByWish = new HashMap<>();
+    /** The servers that owe a receipt. */
+    private final Set<String> watched = new HashSet<>();
+
     private long lastTicket;
     private boolean turnQueued;
 
@@ -129,7 +135,7 @@ final class ProbeCoalescer {
     private void turn() {
         turnQueued = false;
         long nowNanos = clock.monotonicNanos();
-        endOverdue(nowNanos);
+        endUnanswered(ask -> ask.deadlineNanos - nowNanos <= 0);
         ask(arrivals, nowNanos);
         arrivals.clear();
         if (!byTicket.isEmpty()) {
@@ -159,12 +165,23 @@ final class ProbeCoalescer {
         byLeader.forEach((leader, batch) -> send(leader, batch.build()));
     }
 
+    /**
+     * Most requests are one-way messages, since a receipt costs a packet. One at a time is a call, whose receipt the leader
+     * holds back for a while. That call fails as soon as the leader's server is found to be down.
+     */
     private void send(String leader, AskReadsBatch batch) {
+        if (!watched.add(leader)) {
+            rpc.send(leader, Service.READ_SENSORS.number(), batch.toByteString());
+            return;
+        }
         rpc.call(leader, Service.READ_SENSORS.number(), batch.toByteString(), RECEIPT_TIMEOUT)
-                .exceptionallyAsync(
-                        _ -> {
-                            batch.getAsksList().forEach(ask -> end(ask.getTicket(), null));
-                            return ByteString.EMPTY;
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            watched.remove(leader);
+                            if (failure != null) {
+                                endUnanswered(
+                                        ask -> ask.queries.getFirst().leader.equals(leader));
+                            }
                         },
                         loop);
     }
@@ -176,11 +193,8 @@ final class ProbeCoalescer {
     }
 
     /** Ends the asks whose reply is lost. */
-    private void endOverdue(long nowNanos) {
-        byTicket.values().stream()
-                .filter(ask -> ask.deadlineNanos - nowNanos <= 0)
-                .toList()
-                .forEach(ask -> end(ask.ticket, null));
+    private void endUnanswered(Predicate<Ask> lost) {
+        byTicket.values().stream().filter(lost).toList().forEach(ask -> end(ask.ticket, null));
     }
 
     private void end(long ticket, @Nullable ReadsReply reply) {

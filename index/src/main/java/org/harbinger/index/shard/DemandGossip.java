@@ -4,8 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
@@ -23,17 +21,17 @@ import org.harbinger.index.search.wire.DemandNews;
 final class DemandGossip {
     private final Rpc rpc;
     private final Supplier<Topology> topology;
-    private final Function<Group, Executor> writerOf;
+    private final ShardLeader.Factory leaders;
 
-    DemandGossip(Rpc rpc, Replicas replicas, Supplier<Topology> topology, Function<Group, Executor> writerOf) {
+    DemandGossip(Rpc rpc, Replicas replicas, Supplier<Topology> topology, ShardLeader.Factory leaders) {
         this.rpc = rpc;
         this.topology = topology;
-        this.writerOf = writerOf;
+        this.leaders = leaders;
         rpc.register(Service.DEMAND.number(), (_, message) -> {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
             if (group != null && group.machine() instanceof ShardMachine machine) {
-                writerOf.apply(group).execute(() -> machine.hear(news));
+                leaders.betweenBatches(group).execute(() -> machine.hear(news));
             }
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
@@ -53,7 +51,7 @@ final class DemandGossip {
                 .toByteString();
         for (String server : leading ? topology.get().membersOf(group.id()) : List.of(leader)) {
             if (!server.equals(rpc.self())) {
-                writerOf.apply(group).execute(() -> rpc.send(server, Service.DEMAND.number(), news));
+                leaders.batched(group).execute(() -> rpc.send(server, Service.DEMAND.number(), news));
             }
         }
     }

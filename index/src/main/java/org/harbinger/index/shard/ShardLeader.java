@@ -17,6 +17,12 @@ public interface ShardLeader {
 
         /** Runs tasks on the group's loop together with its next batch of contacts, which saves a wake-up. */
         Executor batched(Group group);
+
+        /**
+         * Runs tasks on the group's loop halfway between two batches. Queries wait while a batch is being committed, so
+         * slow work belongs here.
+         */
+        Executor betweenBatches(Group group);
     }
 
     /** Carries on with a rebuilt state, whose slots and gateway numbers are new. */
