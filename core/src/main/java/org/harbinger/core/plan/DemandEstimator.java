@@ -29,6 +29,9 @@ final class DemandEstimator {
      */
     private static final int FOLLOWER_SENSORS = 100;
 
+    /** The same goes for a place that has had n times this many samples, since one more changes its demand little. */
+    private static final int FOLLOWER_SAMPLES = 16;
+
     private static final int MOST_THINNING = 8;
     private static final float COUNT_WEIGHT = 4;
     /** One for each shard would grow to that shard's size, at 16 bytes a sensor. */
@@ -104,8 +107,8 @@ final class DemandEstimator {
         for (int visits = 0; visits < VISITS_PER_TURN && !waiting.isEmpty(); ) {
             Sample sample = waiting.remove();
             Query query = Samples.query(kind, sample);
-            places.count(query.area(), sample.getWeight());
-            int standsFor = leading ? 1 : Math.clamp(sample.getSensors() / FOLLOWER_SENSORS, 1, MOST_THINNING);
+            float asked = places.count(query.area(), sample.getWeight());
+            int standsFor = leading ? 1 : followersThinning(sample, asked);
             if (standsFor == 1 || random.nextInt(standsFor) == 0) {
                 Scope scope = SCOPE.get();
                 int searched = find(sample, query, scope, nowMillis);
@@ -116,6 +119,13 @@ final class DemandEstimator {
                 studied.add(sample);
             }
         }
+    }
+
+    /** A follower studies one in this many of such samples. {@code asked} counts the queries about the sample's place. */
+    private static int followersThinning(Sample sample, float asked) {
+        int samples = (int) (asked / sample.getWeight());
+        return Math.clamp(
+                Math.max(sample.getSensors() / FOLLOWER_SENSORS, samples / FOLLOWER_SAMPLES), 1, MOST_THINNING);
     }
 
     private void passTime(long nowMillis) {

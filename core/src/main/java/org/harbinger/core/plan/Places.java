@@ -83,8 +83,11 @@ final class Places {
         return true;
     }
 
-    void count(Area area, float weight) {
-        queries[bucket(area)] += weight;
+    /** Adds queries to a place, and gives how many it has had in the last few hours. */
+    float count(Area area, float weight) {
+        int bucket = bucket(area);
+        queries[bucket] += weight;
+        return queries[bucket];
     }
 
     /** A place is quiet if it is in the less asked half of those that are asked about. */
