@@ -18,7 +18,7 @@ final class Cork {
 
     private final Loop loop;
     private final SingleThreadEventExecutor tasks;
-    private final Set<TlsConnection> held = new LinkedHashSet<>();
+    private final Set<Runnable> held = new LinkedHashSet<>();
     private long firstLookNanos;
 
     private Cork(NettyLoop loop) {
@@ -31,12 +31,12 @@ final class Cork {
         loop.execute(() -> OF_THREAD.set(new Cork(loop)));
     }
 
-    /** Has a connection write its waiting frames: at once, unless the calling thread is corked. */
-    static void flushSoon(TlsConnection connection) {
+    /** Runs a connection's {@code flush}: at once, or on a corked loop once for all its calls of this burst. */
+    static void flushSoon(Runnable flush) {
         Cork cork = OF_THREAD.get();
         if (cork == null) {
-            connection.flush();
-        } else if (cork.held.add(connection) && cork.held.size() == 1) {
+            flush.run();
+        } else if (cork.held.add(flush) && cork.held.size() == 1) {
             cork.loop.execute(cork::lookFirst);
         }
     }
@@ -50,7 +50,7 @@ final class Cork {
         if (tasks.pendingTasks() > 0 && System.nanoTime() - firstLookNanos < MOST_HELD_NANOS) {
             loop.execute(this::look);
         } else {
-            held.forEach(TlsConnection::flush);
+            held.forEach(Runnable::run);
             held.clear();
         }
     }

@@ -59,6 +59,7 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
     private final CompletableFuture<String> misdirected = new CompletableFuture<>();
     private final FrameCodec codec = new FrameCodec();
 
+    private final Runnable flush = this::flush;
     private boolean ownDrainDue;
     private Cancellable lateDrain = () -> {};
     private @Nullable Channel channel;
@@ -154,12 +155,12 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
         if (waitingBytes.get() >= BATCH_BYTES) {
             loop.execute(this::drain);
         } else {
-            Cork.flushSoon(this);
+            Cork.flushSoon(flush);
         }
     }
 
     /** Has the loop write the frames that are waiting, unless it is about to. */
-    void flush() {
+    private void flush() {
         if (!drainDue.getAndSet(true)) {
             loop.execute(this::drain);
         }

@@ -27,6 +27,7 @@ class ProbeCoalescerTest {
     private final List<AskReadsBatch> requests = new ArrayList<>();
     private final List<Rpc.Handler> handlers = new ArrayList<>();
     private final Map<String, String> woken = new TreeMap<>();
+    private final List<CompletableFuture<ByteString>> receipts = new ArrayList<>();
     private final ProbeCoalescer coalescer = new ProbeCoalescer(host, (Rpc) Proxy.newProxyInstance(
             Rpc.class.getClassLoader(), new Class<?>[] {Rpc.class}, (_, method, arguments) -> {
                 if (method.getName().equals("register")) {
@@ -36,7 +37,11 @@ class ProbeCoalescerTest {
                     return CompletableFuture.failedFuture(new IllegalStateException("down"));
                 }
                 requests.add(AskReadsBatch.parseFrom((ByteString) arguments[2]));
-                return CompletableFuture.completedFuture(ByteString.EMPTY);
+                if (method.getName().equals("send")) {
+                    return null;
+                }
+                receipts.add(new CompletableFuture<>());
+                return receipts.getLast();
             }));
 
     @Test
@@ -108,6 +113,25 @@ class ProbeCoalescerTest {
         pass(100);
         assertThat(requests).hasSize(1);
         assertThat(woken).isEqualTo(Map.of("hasty", "reply"));
+    }
+
+    @Test
+    void oneReceiptAtATimeWatchesALeaderForAllItsAsks() {
+        for (String sensor : List.of("a", "b", "c")) {
+            park(sensor, "s1", sensor, 1, 1_000);
+            pass(60);
+        }
+        assertThat(requests).hasSize(3);
+        assertThat(receipts).hasSize(1);
+
+        receipts.getFirst().complete(ByteString.EMPTY);
+        park("d", "s1", "d", 1, 1_000);
+        park("of another leader", "s2", "e", 1, 1_000);
+        pass(60);
+        receipts.get(1).completeExceptionally(new IllegalStateException("down"));
+        pass(1);
+
+        assertThat(woken).containsOnlyKeys("a", "b", "c", "d").doesNotContainValue("reply");
     }
 
     private void park(String name, String leader, String sensor, float value, int waitMillis) {
