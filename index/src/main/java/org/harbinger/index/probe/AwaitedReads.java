@@ -3,11 +3,13 @@ package org.harbinger.index.probe;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.harbinger.api.Reason;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.search.wire.AskReads;
 import org.harbinger.index.search.wire.ReadsReply;
 import org.harbinger.index.search.wire.RefusedRead;
+import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,11 @@ final class AwaitedReads {
     /** After this the query searches again, since it wants other sensors as its time runs out. */
     private static final long MOST_HELD_MILLIS = 350;
 
-    private final Prober prober;
+    private final ContactPipeline pipeline;
+    /** A rebuilt shard has new ones. */
+    private final Supplier<SensorReads> reads;
+
+    private final Loop loop;
     private final AskReads ask;
     private final long arrivedMillis;
     /** Why each read was last refused, or null if it was not. */
@@ -32,8 +38,10 @@ final class AwaitedReads {
     private @Nullable SensorTable tableOfSlots;
     private boolean readMeanwhile;
 
-    AwaitedReads(Prober prober, AskReads ask, long arrivedMillis) {
-        this.prober = prober;
+    AwaitedReads(ContactPipeline pipeline, Supplier<SensorReads> reads, Loop loop, AskReads ask, long arrivedMillis) {
+        this.pipeline = pipeline;
+        this.reads = reads;
+        this.loop = loop;
         this.ask = ask;
         this.arrivedMillis = arrivedMillis;
         this.refusals = new Reason[ask.getReadsCount()];
@@ -46,13 +54,13 @@ final class AwaitedReads {
     }
 
     private void turn(boolean again) {
-        boolean busy = (!again || prober.beginTask()) && offerReads(again);
-        long heldMillis = prober.monotonicMillis() - arrivedMillis;
+        boolean busy = (!again || pipeline.beginTask()) && offerReads(again);
+        long heldMillis = pipeline.monotonicMillis() - arrivedMillis;
         long leftMillis = Math.max(ask.getLeftMs(), ask.getWaitMs()) - heldMillis;
         if (!awaited.isEmpty()) {
-            prober.await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()), this::answer);
+            pipeline.await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()), this::answer);
         } else if (busy && !readMeanwhile && heldMillis < MOST_HELD_MILLIS && Prober.mayTryAgain(leftMillis)) {
-            prober.afterBusyPause(() -> turn(true));
+            loop.schedule(Prober.BUSY_PAUSE_NANOS, () -> turn(true));
         } else {
             answer();
         }
@@ -66,8 +74,8 @@ final class AwaitedReads {
             if (slots[i] == SensorTable.NO_SLOT || (again && refusals[i] != Reason.GATEWAY_BUSY)) {
                 continue;
             }
-            readMeanwhile |= again && prober.isResting(slots[i]);
-            refusals[i] = prober.offer(slots[i], ask.getReads(i), ask.getApp());
+            readMeanwhile |= again && reads.get().isResting(slots[i]);
+            refusals[i] = reads.get().offer(slots[i], ask.getReads(i), ask.getApp());
             if (refusals[i] == null) {
                 awaited.add(ask.getReads(i).getId());
             }
@@ -76,9 +84,9 @@ final class AwaitedReads {
         return busy;
     }
 
-    /** A rebuilt table has new slots. One that has died in the same table is refused by the prober. */
+    /** A rebuilt table has new slots. One that has died in the same table is refused when it is offered. */
     private void findSlots() {
-        SensorTable table = prober.table();
+        SensorTable table = reads.get().table();
         if (!table.equals(tableOfSlots)) {
             tableOfSlots = table;
             for (int i = 0; i < slots.length; i++) {

@@ -38,13 +38,15 @@ final class LeaderTerm {
     private final long id;
     private final Group group;
     private final ServerClock clock;
+    private final Runnable onOpened;
     private boolean opening;
     private volatile @Nullable Start start;
 
-    LeaderTerm(long id, Group group, ServerClock clock) {
+    LeaderTerm(long id, Group group, ServerClock clock, Runnable onOpened) {
         this.id = id;
         this.group = group;
         this.clock = clock;
+        this.onOpened = onOpened;
     }
 
     long id() {
@@ -54,7 +56,7 @@ final class LeaderTerm {
     /** Starts the clock once the log shows this term, and proposes the entry that opens it until then.
      * False also while civil time is in doubt, since a leader dates readings.
      */
-    boolean establish(ShardTime time, Runnable onProgress) {
+    boolean establish(ShardTime time) {
         if (time.getTerm() != id) {
             start = null;
             if (!opening) {
@@ -62,7 +64,7 @@ final class LeaderTerm {
                 propose(Contacts.newBuilder().setOpensTerm(true)).whenComplete((_, failure) -> {
                     opening = false;
                     if (failure == null) {
-                        onProgress.run();
+                        onOpened.run();
                     }
                 });
             }

@@ -1,0 +1,316 @@
+package org.harbinger.index.probe;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.Names;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.Arming;
+import org.harbinger.index.shard.ShardLeader;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Contacts;
+import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.time.ServerClock;
+import org.harbinger.protocol.wire.Outcome;
+import org.harbinger.protocol.wire.Probe;
+import org.harbinger.protocol.wire.Report;
+import org.harbinger.runtime.Loop;
+
+/**
+ * Takes each of a leader's reads through its steps: commit a charge, send the probe once, and commit the outcome that
+ * {@link Settlement} finds. Only the group's loop may use it.
+ *
+ * <p>An entry costs every replica far more than what it holds, so few are made. A gateway's report wakes nobody, and is
+ * heard at the next task. Its outcomes share the next entry, unless they end a query's wait.
+ */
+final class ContactPipeline {
+    /** Bounds the charges that wait for the log, as when this leader has been cut off. */
+    private static final int MOST_UNCOMMITTED = 2_000;
+
+    /** Keeps an entry small. Gateways keep the rest for the next watch. */
+    private static final int MOST_CROSSINGS = 16_384;
+
+    private final BatchTimer batchTimer;
+    private final ReportInbox inbox = new ReportInbox();
+    private final ServerClock clock;
+    private final GatewayPort port;
+    private final Supplier<Topology> topology;
+    private final LeaderTerm term;
+    private final DateWatch dates;
+    private final Waiters waiters;
+    private final GatewayLinks links;
+    private final Settlement settlement;
+    private final Set<String> uncommitted = new HashSet<>();
+    private Contacts.Builder nextEntry = Contacts.newBuilder();
+    private ShardState state;
+    private LeaderArms arms;
+
+    /** Read once for each task: the planner asks about thousands of sensors in one. */
+    private long nowMillis;
+
+    private long tickMillis;
+    /** Whether the next entry is needed even if it has only outcomes, or nothing but its tick. */
+    private boolean entryDue;
+
+    private boolean flushQueued;
+    private boolean stopped;
+
+    ContactPipeline(
+            Loop loop,
+            BatchTimer batchTimer,
+            ShardState state,
+            LeaderTerm term,
+            ServerClock clock,
+            GatewayPort port,
+            Supplier<Topology> topology) {
+        this.batchTimer = batchTimer;
+        this.state = state;
+        this.arms = new LeaderArms(state);
+        this.term = term;
+        this.clock = clock;
+        this.port = port;
+        this.topology = topology;
+        this.links = new GatewayLinks(term.id(), port, inbox, topology, clock);
+        this.settlement = new Settlement(links, close -> nextEntry.addCloses(close));
+        this.dates = new DateWatch(clock, state);
+        this.waiters = new Waiters(loop);
+        port.listen(term.id(), report -> inbox.offer(report, monotonicMillis()));
+    }
+
+    /** See {@link ShardLeader#adopt}. */
+    void adopt(ShardState rebuilt) {
+        state = rebuilt;
+        arms = new LeaderArms(rebuilt);
+        links.forgetNumbers();
+    }
+
+    void stop() {
+        stopped = true;
+        port.leave(term.id());
+    }
+
+    GatewayLinks links() {
+        return links;
+    }
+
+    LeaderArms arms() {
+        return arms;
+    }
+
+    DateWatch dates() {
+        return dates;
+    }
+
+    /** The monotonic clock when this task began. */
+    long nowMillis() {
+        return nowMillis;
+    }
+
+    /** Shard time when this task began. */
+    long tickMillis() {
+        return tickMillis;
+    }
+
+    /** For adding other news than contacts. Call {@link #proposeSoon} afterwards. */
+    Contacts.Builder nextEntry() {
+        return nextEntry;
+    }
+
+    /** Reads the clocks, the metadata and the gateways' reports. False if this leader may not act. */
+    boolean beginTask() {
+        if (stopped || !term.establish(state.time())) {
+            inbox.drain(_ -> {});
+            return false;
+        }
+        nowMillis = monotonicMillis();
+        tickMillis = term.tickMillis();
+        links.followMetadata(nowMillis);
+        inbox.drain(arrival -> hear(arrival.report(), Math.min(arrival.atMillis(), nowMillis)));
+        return true;
+    }
+
+    private void hear(Report report, long arrivedMillis) {
+        GatewayLink link = links.to(report.getGateway(), nowMillis);
+        long arrivedWallMillis = clock.wallMillis() - (nowMillis - arrivedMillis);
+        link.hear(report, arrivedMillis, arrivedWallMillis);
+        settlement.closeReported(state, report);
+        long madeWallMillis = arrivedWallMillis - link.delayMillis(report, arrivedWallMillis);
+        for (Outcome crossing : report.getCrossingsList()) {
+            if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
+                    && nextEntry.getCrossingsCount() < MOST_CROSSINGS
+                    && link.admitsCrossing(nowMillis)) {
+                nextEntry.addCrossings(arms.crossing(link.id(), crossing, madeWallMillis));
+            }
+        }
+    }
+
+    boolean isFull() {
+        return uncommitted.size() >= MOST_UNCOMMITTED;
+    }
+
+    /** Whether the sensor has a charge that the log does not show yet. */
+    boolean isUncommitted(int slot) {
+        return !uncommitted.isEmpty()
+                && uncommitted.contains(state.contents().table().id(slot));
+    }
+
+    /** See {@link Settlement#expectsOutcome}. */
+    boolean expectsOutcome(String id) {
+        return settlement.expectsOutcome(id);
+    }
+
+    /** Starts a read. */
+    void charge(int slot, GatewayLink link, OpenCharge.Builder charge) {
+        SensorTable table = state.contents().table();
+        link.meter().take(nowMillis);
+        uncommitted.add(table.id(slot));
+        charge.setGateway(link.id()).setBootId(link.bootId()).setDeadlineMs(link.deadlineMillis(nowMillis));
+        if (charge.hasArm()) {
+            charge.setBudget(table.readsPerHour(slot));
+        }
+        nextEntry.addCharges(Charge.newBuilder().setId(table.id(slot)).setCharge(charge));
+        queueFlush();
+    }
+
+    /** See {@link Waiters#await}. */
+    void await(Set<String> ids, long waitMillis, Runnable onEnd) {
+        waiters.await(ids, nowMillis + waitMillis, onEnd);
+        queueFlush();
+    }
+
+    /** The log has closed this sensor's charge. */
+    void closed(String id) {
+        settlement.closed(id);
+        waiters.release(id);
+    }
+
+    /** The log has dealt with a crossing. */
+    void crossed(Crossing crossing, Arming.Fate fate) {
+        if (fate != Arming.Fate.DEFERRED) {
+            links.to(crossing.getGateway(), nowMillis)
+                    .saved(crossing.getReport().getId(), crossing.getReport().getSeq(), arms.isWanted(crossing, fate));
+        }
+    }
+
+    /** Closes the charges whose outcomes will not come, and saves shard time if no entry has done so for long. */
+    void settleOverdue() {
+        settlement.closeOverdue(state, uncommitted, nowMillis);
+        entryDue |= term.isTickDue(state.time(), state.contents().table());
+    }
+
+    /** Has the next beat commit all that has gathered, including the outcomes that no query waits for. */
+    void proposeSoon() {
+        entryDue |= nextEntry.getClosesCount() > 0;
+        if (hasNews()) {
+            queueFlush();
+        }
+    }
+
+    private boolean hasNews() {
+        return nextEntry.getChargesCount()
+                                + nextEntry.getCrossingsCount()
+                                + nextEntry.getGatewaysCount()
+                                + nextEntry.getArmsCount()
+                        > 0
+                || nextEntry.getUndates()
+                || nextEntry.getOutdatesAfterMs() != 0
+                || entryDue
+                || state.needsTick();
+    }
+
+    /** Everything decided up to a beat shares an entry. */
+    private void queueFlush() {
+        if (!flushQueued) {
+            flushQueued = true;
+            batchTimer.executeLast(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushQueued = false;
+        boolean acting = beginTask();
+        entryDue |= waiters.beat(monotonicMillis(), settlement::isReported);
+        if (waiters.needsBeats()) {
+            queueFlush();
+        }
+        if (hasNews()) {
+            propose(acting);
+        }
+    }
+
+    private void propose(boolean acting) {
+        Contacts.Builder entry = nextEntry;
+        nextEntry = Contacts.newBuilder();
+        entryDue = false;
+        settlement.proposed();
+        // Read after the tick, so that a reading is never dated earlier than the moment from which it verifies.
+        long wallMillis = clock.wallMillis();
+        entry.getChargesBuilderList()
+                .forEach(charge -> charge.getChargeBuilder().setChargedAtMs(wallMillis));
+        if (hasOldMetadata()) {
+            transmit(entry.getChargesList(), List.of());
+            entry.clearCharges();
+        }
+        List<Charge> charges = entry.getChargesList();
+        if (!acting) {
+            transmit(charges, List.of());
+            return;
+        }
+        if (entry.getChargesCount() + entry.getCrossingsCount() > 0) {
+            dates.noteDating();
+        }
+        term.commit(entry, tickMillis, state.contents().table().change())
+                .whenComplete((seqs, failure) -> transmit(charges, failure == null ? seqs : List.of()));
+    }
+
+    /** Sends each probe whose charge is committed, once. One that is not sent is settled like any other. */
+    private void transmit(List<Charge> charges, List<Long> seqs) {
+        boolean acting = beginTask();
+        Map<String, List<Probe>> byGateway = new LinkedHashMap<>();
+        for (int i = 0; i < charges.size(); i++) {
+            String id = charges.get(i).getId();
+            OpenCharge charge = charges.get(i).getCharge();
+            uncommitted.remove(id);
+            long seq = i < seqs.size() ? seqs.get(i) : 0;
+            if (seq == 0 || !acting || hasOldMetadata() || isPaused(charge.getGateway())) {
+                waiters.release(id);
+                continue;
+            }
+            settlement.sending(id, seq, charge.getGateway(), nowMillis);
+            Probe.Builder probe = Probe.newBuilder()
+                    .setSensor(id)
+                    .setSeq(seq)
+                    .setBootId(charge.getBootId())
+                    .setDeadlineMs(charge.getDeadlineMs());
+            if (charge.hasArm()) {
+                probe.setArm(arms.toSend(id, charge.getArm()));
+            }
+            byGateway
+                    .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())
+                    .add(probe.build());
+        }
+        byGateway.forEach((gateway, probes) -> links.to(gateway, nowMillis).send(probes, nowMillis));
+    }
+
+    /** Such a map may lack a pause that has been acknowledged. */
+    private boolean hasOldMetadata() {
+        return topology.get().version() < state.time().getLeastMetadataVersion();
+    }
+
+    private boolean isPaused(String id) {
+        Gateway gateway = topology.get().gateway(id);
+        return gateway != null && gateway.paused();
+    }
+
+    long monotonicMillis() {
+        return Math.floorDiv(clock.monotonicNanos(), 1_000_000);
+    }
+}

@@ -1,0 +1,151 @@
+package org.harbinger.index.probe;
+
+import java.util.function.Supplier;
+import org.harbinger.api.Purpose;
+import org.harbinger.api.Reason;
+import org.harbinger.core.ledger.Ledger;
+import org.harbinger.core.ledger.Reads;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.search.wire.WantedRead;
+import org.harbinger.index.shard.ArmBudgets;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.time.ServerClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hard limits on a leader's reads. It tells the planner what budgets and gateways allow, and starts the reads that
+ * the planner chooses. It belongs to one {@link ShardState}, and only the group's loop may use it.
+ */
+final class SensorReads implements Reads {
+    private static final Purpose[] PURPOSES = Purpose.values();
+
+    private final ShardState state;
+    private final SensorTable table;
+    private final ContactPipeline pipeline;
+    private final UnwantedArms unwanted;
+    private final ServerClock clock;
+    private final Supplier<Topology> topology;
+    private String askingApp = "";
+    private boolean verifying;
+
+    SensorReads(ShardState state, ContactPipeline pipeline, ServerClock clock, Supplier<Topology> topology) {
+        this.state = state;
+        this.table = state.contents().table();
+        this.pipeline = pipeline;
+        this.unwanted = new UnwantedArms(state, pipeline.links());
+        this.clock = clock;
+        this.topology = topology;
+    }
+
+    SensorTable table() {
+        return table;
+    }
+
+    /** Returns null if a probe of ours is on its way to the sensor, and otherwise why none is. */
+    @Nullable
+    Reason offer(int slot, WantedRead read, String app) {
+        String id = read.getId();
+        if (pipeline.isUncommitted(slot)) {
+            return null;
+        }
+        if (table.has(slot, SensorTable.CHARGED)) {
+            return pipeline.expectsOutcome(id) ? null : Reason.NO_REPLY;
+        }
+        if (isResting(slot)) {
+            return Reason.BUDGET;
+        }
+        askingApp = app;
+        Purpose purpose = PURPOSES[read.getPurpose()];
+        verifying = purpose == Purpose.VERIFY;
+        Reason refusal = state.contents().planner().request(slot, read.getValue(), purpose, clock.wallMillis(), this);
+        askingApp = "";
+        verifying = false;
+        return refusal;
+    }
+
+    @Override
+    public @Nullable Reason refusal(int slot) {
+        if (!state.owns(slot) || pipeline.isFull()) {
+            return Reason.SHARD_UNAVAILABLE;
+        }
+        Reason gateways = linkOf(slot).refusal(pipeline.nowMillis(), verifying);
+        if (gateways == Reason.NO_REPLY) {
+            return gateways;
+        }
+        return !mayContact(slot) || unwanted.isDue(slot) ? Reason.BUDGET : gateways;
+    }
+
+    private boolean mayContact(int slot) {
+        return !table.has(slot, SensorTable.PAUSED)
+                && Ledger.allows(table.fullAtMillis(slot), pipeline.tickMillis())
+                && !isResting(slot);
+    }
+
+    boolean isResting(int slot) {
+        return Ledger.isResting(table.sentTickMillis(slot), pipeline.tickMillis());
+    }
+
+    @Override
+    public boolean inFlight(int slot) {
+        return table.has(slot, SensorTable.CHARGED) || pipeline.isUncommitted(slot);
+    }
+
+    @Override
+    public double available(int slot) {
+        return Ledger.available(table.fullAtMillis(slot), pipeline.tickMillis(), table.readsPerHour(slot));
+    }
+
+    @Override
+    public double gatewayLoad(int slot) {
+        return linkOf(slot).meter().load(pipeline.nowMillis());
+    }
+
+    @Override
+    public String askingApp() {
+        return askingApp;
+    }
+
+    @Override
+    public boolean read(int slot, Purpose purpose) {
+        if (inFlight(slot) || refusal(slot) != null) {
+            return false;
+        }
+        GatewayLink link = linkOf(slot);
+        OpenCharge.Builder charge =
+                OpenCharge.newBuilder().setPurpose(purpose.ordinal()).setApp(askingApp);
+        ArmTerms arm =
+                pipeline.arms().choose(slot, link, topology.get().settings().qualityPollSeconds(), clock.wallMillis());
+        pipeline.charge(slot, link, arm == null ? charge : charge.setArm(arm));
+        return true;
+    }
+
+    /** Cancels the arms that are no longer wanted, which may take reads. */
+    void endUnwantedArms() {
+        unwanted.tend(pipeline.nowMillis(), pipeline.nextEntry()::addArms, this::endArm);
+    }
+
+    /** A former gateway carries the cancel, but its report of the sensor's value no longer counts. */
+    private boolean endArm(int slot, GatewayLink through) {
+        if (!ArmBudgets.isStray(state, slot)) {
+            return read(slot, Purpose.RENEW);
+        }
+        boolean allowed = !inFlight(slot) && mayContact(slot) && !pipeline.isFull();
+        if (allowed) {
+            pipeline.charge(
+                    slot,
+                    through,
+                    OpenCharge.newBuilder()
+                            .setPurpose(Purpose.RENEW.ordinal())
+                            .setArm(ArmTerms.getDefaultInstance())
+                            .setSuperseded(true));
+        }
+        return allowed;
+    }
+
+    private GatewayLink linkOf(int slot) {
+        return pipeline.links().toSensor(table, slot, pipeline.nowMillis());
+    }
+}
