@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Batcher;
@@ -30,8 +29,7 @@ public final class ReadRequests implements Rpc.Handler {
     /** One for each loop, so that its replies leave in one packet with its notices of the entries that they waited for. */
     private final List<Batcher<Addressed>> replies;
 
-    private final AtomicReference<CompletableFuture<ByteString>> nextReceipt =
-            new AtomicReference<>(new CompletableFuture<>());
+    private volatile CompletableFuture<ByteString> nextReceipt = new CompletableFuture<>();
 
     /** {@code leaders} answers on one of the {@code loops}, or fails an ask for a shard that this server does not lead. */
     public ReadRequests(Rpc rpc, List<Loop> loops, Function<AskReads, CompletableFuture<ReadsReply>> leaders) {
@@ -40,10 +38,13 @@ public final class ReadRequests implements Rpc.Handler {
         this.loops = loops;
         this.replies =
                 loops.stream().map(loop -> new Batcher<>(loop, 0, this::send)).toList();
-        loops.getFirst()
-                .repeat(
-                        RECEIPT_PERIOD_NANOS,
-                        () -> nextReceipt.getAndSet(new CompletableFuture<>()).complete(ByteString.EMPTY));
+        loops.getFirst().repeat(RECEIPT_PERIOD_NANOS, this::sendReceipts);
+    }
+
+    private void sendReceipts() {
+        CompletableFuture<ByteString> due = nextReceipt;
+        nextReceipt = new CompletableFuture<>();
+        due.complete(ByteString.EMPTY);
     }
 
     @Override
@@ -58,7 +59,7 @@ public final class ReadRequests implements Rpc.Handler {
                                 fromServer, answer.setTicket(ask.getTicket()).build()));
             });
         }
-        return nextReceipt.get();
+        return nextReceipt;
     }
 
     private Batcher<Addressed> nearestBatcher() {
