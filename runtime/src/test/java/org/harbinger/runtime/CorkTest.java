@@ -18,7 +18,7 @@ class CorkTest {
     private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
     private final EventLoopGroup group = NettyTransport.newEventLoops("corked", 1);
     private final NettyLoop loop = new NettyLoop(group.next(), (why, _) -> events.add(why));
-    private final Runnable flush = () -> events.add("flush");
+    private final Runnable flush = this::flush;
 
     @BeforeEach
     void cork() {
@@ -59,6 +59,10 @@ class CorkTest {
         Cork.flushSoon(flush);
 
         assertThat(events).containsExactly("flush");
+    }
+
+    private void flush() {
+        events.add("flush");
     }
 
     private void spinWhile(AtomicBoolean busy) {
