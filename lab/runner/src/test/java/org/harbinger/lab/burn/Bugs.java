@@ -289,7 +289,7 @@ public final class Bugs {
     public static final class PriceNotFinite {
         private static int calls;
 
-        @Replaces(call = "Advice.requireFinite", in = "core.plan.Prices")
+        @Replaces(call = "SoftState.requireFinite", in = "core.plan.Prices")
         public static void requireFinite(double number) {
             SoftState.requireFinite(++calls == 20 ? Double.NaN : number);
         }
