@@ -56,6 +56,12 @@ final class FullForecast {
         this.outlook = chances.load(scratch, slot, nowMillis);
     }
 
+    /** Whether a continuous value was read so recently that its distribution will widen many times over during one life. */
+    boolean isWideningFast() {
+        long ageMillis = scratch.track.ageMillis(nowMillis);
+        return onset.covers(ageMillis) && ageMillis < 2_000L * CHANGING_SECONDS;
+    }
+
     double highest() {
         return chances.highest(scratch, slot);
     }

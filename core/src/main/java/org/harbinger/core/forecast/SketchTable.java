@@ -219,9 +219,11 @@ final class SketchTable implements LineTable {
             }
         }
 
+        /** A gap between points is checked only at the two ends of its span, so it must not change shape much in between. */
         boolean isWorthASketch() {
             int elapsed = timing.elapsedSeconds(sensor.nowMillis);
             return asks >= LEAST_ASKS
+                    && !sensor.isWideningFast()
                     && asks * (timing.straightSeconds() - elapsed) >= QUERIES_TO_REPAY * (1 + elapsed);
         }
 
