@@ -10,7 +10,9 @@ import java.util.List;
 public final class SpareRows {
     private static final int MOST_SPARES = 12;
     private static final int FEWEST_ROWS = 32;
-    private static final int MOST_ROWS = 4_096;
+
+    /** In all of a thread's spares, which is about 1.4 MB. */
+    private static final int MOST_ROWS = 16_384;
     /** A query may hold its rows while it waits for sensors, so they must not be far too large. */
     private static final int MOST_TIMES_TOO_LARGE = 4;
 
@@ -30,17 +32,22 @@ public final class SpareRows {
                 }
             }
         }
-        return new Rows(expectedSize);
+        // The next search of the same place may find a few more.
+        return new Rows(expectedSize <= MOST_ROWS / 2 ? expectedSize + expectedSize / 256 * 64 : expectedSize);
     }
 
     /** Takes rows that nobody will use again. Whoever does gets an exception, never another answer's rows. */
     public static void giveBack(Rows rows) {
         if (rows.capacity() >= FEWEST_ROWS && rows.capacity() <= MOST_ROWS) {
             List<Rows> spares = SPARES.get();
-            if (spares.size() == MOST_SPARES) {
-                spares.remove(0);
-            }
             spares.add(rows.recycle());
+            int kept = 0;
+            for (Rows spare : spares) {
+                kept += spare.capacity();
+            }
+            while (spares.size() > MOST_SPARES || kept > MOST_ROWS) {
+                kept -= spares.remove(0).capacity();
+            }
         }
     }
 }

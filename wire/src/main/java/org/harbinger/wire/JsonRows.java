@@ -141,7 +141,7 @@ final class JsonRows {
         RowDigits digits = DIGITS.get();
         while (next < to && at <= lastStart) {
             int count = Math.min(RowDigits.MOST_ROWS, to - next);
-            digits.convert(cells, order, next, count);
+            digits.convert(cells, order, next, count, fieldBits | (geo ? RowDigits.PLACE_BITS : 0));
             for (int n = 0; n < count && at <= lastStart; n++) {
                 int row = order[next++];
                 at = geo ? feature(json, at, rows, row, digits, n) : at;

@@ -1,5 +1,6 @@
 package org.harbinger.wire;
 
+import org.harbinger.api.Field;
 import org.harbinger.api.Probabilities;
 import org.harbinger.api.RowCells;
 
@@ -29,6 +30,8 @@ final class RowDigits {
     static final int MILLIS = 8; // .000
     static final int WORDS = 9;
 
+    static final int PLACE_BITS = Field.LAT.bit() | Field.LON.bit();
+
     private static final long LIMIT = 100_000_000;
 
     final long[] words = new long[MOST_ROWS * WORDS];
@@ -38,8 +41,8 @@ final class RowDigits {
     final Degrees lons = new Degrees();
     JsonText.Day day = JsonText.Day.holding(0);
 
-    /** Replaces the batch with so many of the rows that {@code order} names, from an index on. */
-    void convert(long[] cells, int[] order, int from, int count) {
+    /** Replaces the batch with so many of the rows that {@code order} names, from an index on. Only the fields named get words. */
+    void convert(long[] cells, int[] order, int from, int count, int fieldBits) {
         int middle = order[from + count / 2];
         lats.centreOn(RowCells.lat(cells, middle));
         lons.centreOn(RowCells.lon(cells, middle));
@@ -47,8 +50,12 @@ final class RowDigits {
             day = JsonText.Day.holding(RowCells.takenAtMillis(cells, middle));
         }
         scaleForecasts(cells, order, from, count);
-        scalePlaces(cells, order, from, count);
-        scaleReadings(cells, order, from, count);
+        if ((fieldBits & PLACE_BITS) != 0) {
+            scalePlaces(cells, order, from, count);
+        }
+        if ((fieldBits & Field.READING.bit()) != 0) {
+            scaleReadings(cells, order, from, count);
+        }
         splitIntoDigits(words, count * WORDS);
     }
 
