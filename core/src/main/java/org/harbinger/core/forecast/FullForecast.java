@@ -79,7 +79,9 @@ final class FullForecast {
     /** The same, so many seconds along some lines. */
     Double2FloatFunction at(Timing timing, long seconds) {
         long atMillis = 1000 * (firstSecond(timing) + seconds);
-        return forecast(timing.startMillis(), Math.max(timing.startMillis(), atMillis));
+        // A stored start is exact only to the second, and must not fall before the reading.
+        long madeMillis = Math.max(timing.startMillis(), Math.min(nowMillis, scratch.track.lastMillis));
+        return forecast(madeMillis, Math.max(madeMillis, atMillis));
     }
 
     private long firstSecond(Timing timing) {

@@ -233,6 +233,15 @@ final class Sketch implements FullForecast.Lines {
                     strays |= 1 << point;
                 }
             }
+            markIfUnlike(time, 0, atLeast.get(after(kind.min())));
+            markIfUnlike(time, size - 1, atLeast.get(sensor.highest()));
+        }
+    }
+
+    /** The outer points also answer for the edges beyond them that round to their positions, up to the ends of the kind's range. */
+    private void markIfUnlike(int time, int point, float chanceAtEnd) {
+        if (Math.abs(chanceAtEnd - LogOdds.chance(levels[time][point])) > ChanceLine.TOLERANCE / 4) {
+            strays |= 1 << point;
         }
     }
 

@@ -23,8 +23,9 @@ class CachedChanceErrorTest {
     private static final float MOST_ERROR = 0.04f;
     private static final int SENSORS = 20;
 
+    /** Seed 94 adds an edge just after a reading and the turn of a second. In 574 a value is a hair under the top of the range. */
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 24));
+        return IntStream.concat(IntStream.range(0, 24), IntStream.of(94, 574));
     }
 
     @ParameterizedTest
