@@ -16,6 +16,9 @@ final class Http2Line implements Line {
     /** Another connection is opened when each has this many requests under way. */
     private static final int SHARED_BY = 4;
 
+    /** Or this many streams. Their events are small, and those on one connection share the server's system calls. */
+    private static final int SHARED_BY_STREAMS = 900;
+
     private static final long HTTP1_SPELL_NANOS = 60_000_000_000L;
 
     private final Dialer dialer;
@@ -40,7 +43,8 @@ final class Http2Line implements Line {
                 best = connection;
             }
         }
-        if (best == null || (best.load() >= SHARED_BY && connections.size() < MOST_CONNECTIONS)) {
+        int sharedBy = listener instanceof StreamListener ? SHARED_BY_STREAMS : SHARED_BY;
+        if (best == null || (best.load() >= sharedBy && connections.size() < MOST_CONNECTIONS)) {
             best = new Http2Connection(dialer, this);
             connections.add(best);
         }

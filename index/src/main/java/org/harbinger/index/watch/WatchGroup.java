@@ -37,7 +37,7 @@ final class WatchGroup {
     private static final int TICKS_PER_STATUS = 8;
 
     /** Groups tick at this many moments of the period. That spreads their work, and still lets their events travel together. */
-    private static final int PHASES = 21;
+    private static final int PHASES = 7;
 
     /** The watches are blind unless a search that began within this time has succeeded. */
     private static final long BLIND_AFTER_NANOS = 1_500_000_000;
@@ -227,7 +227,11 @@ final class WatchGroup {
         for (Watch watch : joining) {
             WatchEvent.Snapshot snapshot = watch.snapshot(whole, key.isSquare());
             Refusal refusal = WatchLimits.refusalOf(watch.query(), watch.sensors(), whole.kindMaxAgeSeconds());
-            if (refusal == null && hasRoom && memory.add(watch.heapBytes())) {
+            // Counting the snapshot here too refuses a crowd of new watches before their snapshots crowd out the app's
+            // searches.
+            if (refusal == null
+                    && hasRoom
+                    && memory.add(watch.heapBytes() + snapshot.answer().rows().heapBytes())) {
                 members.add(watch);
                 lane.send(watch, snapshot);
             } else {

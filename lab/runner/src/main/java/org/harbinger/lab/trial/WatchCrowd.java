@@ -4,6 +4,8 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.harbinger.api.Query;
 import org.harbinger.client.transport.HttpTransport;
@@ -29,6 +31,9 @@ final class WatchCrowd implements AutoCloseable {
     private final int servers;
     private final LongAdder bytes = new LongAdder();
     private final LongAdder failures = new LongAdder();
+    private final AtomicInteger open = new AtomicInteger();
+    private final CompletableFuture<Void> allOpen = new CompletableFuture<>();
+    private volatile boolean closed;
 
     WatchCrowd(List<Query> queries, List<String> urls, Sending sending) {
         this.queries = queries;
@@ -43,24 +48,58 @@ final class WatchCrowd implements AutoCloseable {
 
     /** Opens the watches, evenly over some time. */
     void watch(long overNanos) {
-        forEachApp(
-                overNanos,
-                (query, line, _) -> line.send(message(WatchEncoder.target(query), query), new Line.StreamListener() {
-                    @Override
-                    public void received(Line.Headers headers, byte[] part) {
-                        bytes.add(part.length);
-                    }
+        forEachApp(overNanos, (query, line, transport) -> new Watcher(query, line, transport).open());
+    }
 
-                    @Override
-                    public void replied(Line.Response response) {
-                        failures.increment();
-                    }
+    /** Like any app, it starts again a second or two after a refusal. */
+    private final class Watcher implements Line.StreamListener {
+        private final Query query;
+        private final Line line;
+        private final Transport transport;
+        private boolean begun;
 
-                    @Override
-                    public void failed(Throwable cause) {
-                        failures.increment();
-                    }
-                }));
+        Watcher(Query query, Line line, Transport transport) {
+            this.query = query;
+            this.line = line;
+            this.transport = transport;
+        }
+
+        void open() {
+            line.send(message(WatchEncoder.target(query), query), this);
+        }
+
+        @Override
+        public void received(Line.Headers headers, byte[] part) {
+            bytes.add(part.length);
+            if (!begun && open.incrementAndGet() == queries.size()) {
+                allOpen.complete(null);
+            }
+            begun = true;
+        }
+
+        @Override
+        public void replied(Line.Response response) {
+            startAgain();
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            startAgain();
+        }
+
+        private void startAgain() {
+            open.addAndGet(begun ? -1 : 0);
+            begun = false;
+            failures.increment();
+            if (!closed) {
+                transport.schedule(transport.random().nextLong(1_000_000_000, 2_000_000_000), this::open);
+            }
+        }
+    }
+
+    /** Completes once every watch is open. */
+    CompletableFuture<Void> allOpen() {
+        return allOpen;
     }
 
     void poll() {
@@ -113,6 +152,7 @@ final class WatchCrowd implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         transports.forEach(Transport::close);
     }
 }

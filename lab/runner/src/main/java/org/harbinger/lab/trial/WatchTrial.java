@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -24,9 +25,10 @@ import org.harbinger.lab.traffic.Traffic;
 final class WatchTrial {
     private static final int TIMED_WATCHES = 300;
     private static final int OPENED_A_SECOND = 1_500;
+    private static final long OPENING_SLACK_NANOS = 60_000_000_000L;
 
     /** After the last app has begun, so that the servers have compiled the new work. */
-    private static final long SETTLING_NANOS = 10_000_000_000L;
+    private static final long SETTLING_NANOS = 20_000_000_000L;
 
     /**
      * One spell.
@@ -37,9 +39,13 @@ final class WatchTrial {
      */
     record Cost(double cores, double megabytesPerS, long failures, Map<String, Latency> latencyMs) {}
 
+    /** How the watches were opened, with no other traffic. If not {@code all} were, the rest of the result means little. */
+    record Opening(boolean all, double seconds, long refusals) {}
+
     /** {@code cpuShare} and {@code bytesShare} are what watching adds, over what polling adds. */
     record Result(
             int watches,
+            Opening opening,
             List<Cost> alone,
             Cost watching,
             Cost polling,
@@ -48,6 +54,9 @@ final class WatchTrial {
             Map<String, Latency> delayMs,
             long blindStatuses) {
         String describe() {
+            if (!opening.all()) {
+                return "the servers did not take all " + watches;
+            }
             return String.format(
                     Locale.ROOT,
                     "%,d take %.0f%% of the CPU and %.1f%% of the bytes of asking every 5 s; %d failed; 99%% of pushes arrive in %.0f ms",
@@ -92,15 +101,15 @@ final class WatchTrial {
 
     Result run(List<Query> queries) {
         Cost before = spell(() -> 0, () -> 0);
+        Opening opening;
         Cost watching;
         Map<String, Latency> delays;
         long blindStatuses;
         int timed = Math.min(TIMED_WATCHES, queries.size());
         try (WatchDelays timer = new WatchDelays(http, urls, queries.subList(0, timed));
                 WatchCrowd crowd = new WatchCrowd(queries, urls, sending)) {
-            long openingNanos = TimeUnit.SECONDS.toNanos(queries.size()) / OPENED_A_SECOND;
-            crowd.watch(openingNanos);
-            http.await(Futures.after(http.loop(), openingNanos + SETTLING_NANOS));
+            opening = open(crowd, queries.size());
+            http.await(Futures.after(http.loop(), SETTLING_NANOS));
             var _ = timer.takeDelays();
             var _ = timer.takeBlindStatuses();
             watching = spell(crowd::bytes, crowd::failures);
@@ -118,6 +127,7 @@ final class WatchTrial {
         double baseCores = Math.min(before.cores(), after.cores());
         return new Result(
                 queries.size(),
+                opening,
                 List.of(before, after),
                 watching,
                 polling,
@@ -127,17 +137,27 @@ final class WatchTrial {
                 blindStatuses);
     }
 
+    private Opening open(WatchCrowd crowd, int watches) {
+        long beganNanos = System.nanoTime();
+        long pacedNanos = TimeUnit.SECONDS.toNanos(watches) / OPENED_A_SECOND;
+        crowd.watch(pacedNanos);
+        http.await(
+                CompletableFuture.anyOf(crowd.allOpen(), Futures.after(http.loop(), pacedNanos + OPENING_SLACK_NANOS)));
+        return new Opening(crowd.allOpen().isDone(), (System.nanoTime() - beganNanos) / 1e9, crowd.failures());
+    }
+
     private Cost spell(LongSupplier bytes, LongSupplier failures) {
         Scenario scenario = world.scenario();
         Meter.Reading first = meter.read();
         long firstBytes = bytes.getAsLong();
+        long firstFailures = failures.getAsLong();
         RisingRate.Step step = traffic.step(scenario.traffic().queriesPerSecond(), scenario.durationMillis(), 0);
         Meter.Reading last = meter.read();
         double seconds = (last.nanos() - first.nanos()) / 1e9;
         return new Cost(
                 Meter.Use.between(first, last).cpuSeconds() / seconds,
                 (bytes.getAsLong() - firstBytes) / seconds / 1e6,
-                failures.getAsLong(),
+                failures.getAsLong() - firstFailures,
                 step.latencyMs());
     }
 }
