@@ -2,9 +2,11 @@ package org.harbinger.index.watch;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.IntPredicate;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -28,8 +30,8 @@ final class StandingDemand {
     private final Watches.Search ordinary;
     private final String app;
     private final Loop loop;
-    private final SequencedSet<Watch> queued = new LinkedHashSet<>();
-    private int kindMaxAgeSeconds;
+    private final SequencedMap<Watch, Query> queued = new LinkedHashMap<>();
+
     private int searching;
 
     StandingDemand(Watches.Search ordinary, String app, Loop loop) {
@@ -40,40 +42,45 @@ final class StandingDemand {
 
     /** Searches for each watch whose turn has come, and for enough others to reach every sensor that is due a read. */
     void review(List<Watch> watches, Answer whole, long nowNanos) {
-        kindMaxAgeSeconds = whole.kindMaxAgeSeconds();
+
         if (watches.isEmpty()) {
             return;
         }
         Rows rows = whole.rows();
-        IntList due = rowsDue(rows, renewalAgeSeconds(watches.getFirst().query()));
+        int ageSeconds = renewalAgeSeconds(watches.getFirst().query(), whole.kindMaxAgeSeconds());
+        IntList due = new IntArrayList();
+        IntList unread = new IntArrayList();
+        for (int row = 0; row < rows.size(); row++) {
+            // A sensor that is unchecked for another reason, such as a spent budget, would gain nothing from a search
+            // now.
+            Reason reason = rows.label(row) == Label.UNCHECKED ? rows.reason(row) : Reason.NOT_WAITED;
+            if (reason == Reason.NOT_WAITED && rows.ageSeconds(row) > ageSeconds) {
+                due.add(row);
+            } else if (reason == Reason.NO_MODEL) {
+                unread.add(row);
+            }
+        }
         for (Watch watch : watches) {
-            boolean reachesSome = due.removeIf((int row) -> watch.contains(rows.lat(row), rows.lon(row)));
-            if (reachesSome || !watch.wasDemandedSince(nowNanos - PERIOD_NANOS)) {
+            IntPredicate inside = row -> watch.contains(rows.lat(row), rows.lon(row));
+            boolean hasTurn = !watch.wasDemandedSince(nowNanos - PERIOD_NANOS);
+            // A sensor that has never been read may be one that cannot be, so it is tried only in a watch's turn.
+            boolean reachesUnread = hasTurn && unread.removeIf(inside);
+            if (due.removeIf(inside) || reachesUnread) {
+                Query waiting = watch.query().withWaitMillis(Query.MAX_WAIT_MILLIS);
+                queued.putFirst(
+                        watch, waiting.maxAgeSeconds() == null ? waiting : waiting.withMaxAgeSeconds(ageSeconds));
                 watch.markDemanded(nowNanos);
-                if (reachesSome) {
-                    queued.addFirst(watch);
-                } else {
-                    queued.add(watch);
-                }
+            } else if (hasTurn) {
+                // With no wait, the planner reads ahead of this demand, at the moments when a read is worth most.
+                queued.putIfAbsent(watch, watch.query().withWaitMillis(0));
+                watch.markDemanded(nowNanos);
             }
         }
         searchNext();
     }
 
-    /** A sensor that is unchecked for any other reason, such as a spent budget, would gain nothing from a search now. */
-    private static IntList rowsDue(Rows rows, int ageSeconds) {
-        IntList due = new IntArrayList();
-        for (int row = 0; row < rows.size(); row++) {
-            if (rows.ageSeconds(row) > ageSeconds
-                    && (rows.label(row) != Label.UNCHECKED || rows.reason(row) == Reason.NOT_WAITED)) {
-                due.add(row);
-            }
-        }
-        return due;
-    }
-
     /** The planner itself renews evidence just before the kind's limit, and knows when a push will make that needless. */
-    private int renewalAgeSeconds(Query query) {
+    private static int renewalAgeSeconds(Query query, int kindMaxAgeSeconds) {
         int seconds = WatchLimits.maxAgeSeconds(query, kindMaxAgeSeconds);
         return seconds < kindMaxAgeSeconds ? Math.max(1, seconds - WatchLimits.RENEWAL_LEAD_SECONDS) : seconds;
     }
@@ -81,11 +88,11 @@ final class StandingDemand {
     /** A few at a time, so that a group of thousands does not hold up the app's own searches. */
     private void searchNext() {
         while (searching < MOST_AT_ONCE && !queued.isEmpty()) {
-            Watch watch = queued.removeFirst();
-            if (!watch.isOver()) {
+            Map.Entry<Watch, Query> next = queued.pollFirstEntry();
+            if (!next.getKey().isOver()) {
                 searching++;
                 // One that fails is made up for by the next review.
-                ordinary.search(renewing(watch.query()), app, loop)
+                ordinary.search(next.getValue(), app, loop)
                         .whenCompleteAsync(
                                 (answer, failure) -> {
                                     if (failure == null) {
@@ -97,10 +104,5 @@ final class StandingDemand {
                                 loop);
             }
         }
-    }
-
-    private Query renewing(Query query) {
-        Query waiting = query.withWaitMillis(Query.MAX_WAIT_MILLIS);
-        return query.maxAgeSeconds() == null ? waiting : waiting.withMaxAgeSeconds(renewalAgeSeconds(query));
     }
 }
