@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ import org.harbinger.index.metadata.wire.GroupEntry;
  * For one thread at a time.
  */
 final class DesiredPlacement {
-    /** A group that has moved is not moved for its load again this soon, unless servers come or go. */
+    /** A group that has moved is not moved for its load again this soon, unless a new server joins. In a large cluster some server is always failing or returning, so that does not end the rest. */
     static final long REST_NANOS = 300_000_000_000L;
 
     private static final int MOST_GROWN_IN_A_ROUND = 1_000;
@@ -34,6 +35,7 @@ final class DesiredPlacement {
 
     private final Map<Long, Goal> goals = new LinkedHashMap<>();
     private final Map<Long, Long> movedNanos = new HashMap<>();
+    private final Set<String> everAvailable = new HashSet<>();
     private Set<String> servers = Set.of();
     private Settings settings = Settings.DEFAULT;
 
@@ -80,12 +82,14 @@ final class DesiredPlacement {
     }
 
     private void forgetWhatIsOutOfDate(PlacementDraft actual, long nowNanos) {
-        if (!servers.equals(actual.available())
-                || !settings.equals(actual.topology().settings())) {
+        boolean newSettings = !settings.equals(actual.topology().settings());
+        if (everAvailable.addAll(actual.available()) || newSettings) {
+            movedNanos.clear();
+        }
+        if (!servers.equals(actual.available()) || newSettings) {
             servers = actual.available();
             settings = actual.topology().settings();
             goals.clear();
-            movedNanos.clear();
         }
         movedNanos.values().removeIf(atNanos -> nowNanos - atNanos >= REST_NANOS);
         goals.entrySet()

@@ -19,11 +19,21 @@ final class QueryWork {
     private final double queriesPerSecond;
 
     QueryWork(Collection<GroupLoad> loads) {
+        this.queriesPerSecond =
+                loads.stream().mapToDouble(GroupLoad::queriesPerSecond).sum();
+        double averageRate = queriesPerSecond / Math.max(1, loads.size());
         this.averages = MEASURES.stream()
-                .mapToDouble(
-                        measure -> loads.stream().mapToDouble(measure).average().orElse(0))
+                .mapToDouble(measure -> averageRate * perQuery(loads, measure))
                 .toArray();
-        this.queriesPerSecond = averages[0] * loads.size();
+    }
+
+    /** Only groups that have been measured count. Otherwise the first few to be timed would seem to use all the CPU. */
+    private static double perQuery(Collection<GroupLoad> loads, ToDoubleFunction<GroupLoad> measure) {
+        List<GroupLoad> measured =
+                loads.stream().filter(load -> measure.applyAsDouble(load) > 0).toList();
+        double queries =
+                measured.stream().mapToDouble(GroupLoad::queriesPerSecond).sum();
+        return queries == 0 ? 0 : measured.stream().mapToDouble(measure).sum() / queries;
     }
 
     /** Of all groups together. */
@@ -35,7 +45,8 @@ final class QueryWork {
         double shares = 0;
         int measured = 0;
         for (int i = 0; i < averages.length; i++) {
-            if (MEASURES.get(i).applyAsDouble(load) > 0) { // A group on new servers has not been timed yet.
+            if (MEASURES.get(i).applyAsDouble(load) > 0
+                    && averages[i] > 0) { // A group on new servers has not been timed yet.
                 shares += MEASURES.get(i).applyAsDouble(load) / averages[i];
                 measured++;
             }

@@ -20,6 +20,8 @@ import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.placement.wire.Heartbeat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans from made-up heartbeats of six servers that hold three copies of 120 like shards. A round is a second, and each move takes one. */
 class PlacementPlannerTest {
@@ -33,6 +35,7 @@ class PlacementPlannerTest {
     private final Map<String, Integer> arrivals = new HashMap<>();
     private final Map<Long, List<Integer>> moves = new HashMap<>();
     private Topology topology = Topology.EMPTY;
+    private String fullDisk = "";
     private int second;
 
     @BeforeEach
@@ -102,13 +105,25 @@ class PlacementPlannerTest {
     }
 
     @Test
-    void shouldLetAGroupRestWhileTheLoadSwingsBackAndForth() {
+    void shouldMoveNothingWhenSomeServersAreTimedBeforeTheOthers() {
+        List.of("s0", "s1", "s2").forEach(server -> starts.put(server, -280));
+        run(40);
+
+        assertThat(moves).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLetAGroupRestWhileTheLoadSwingsBackAndForth(boolean aDiskKeepsFilling) {
         for (int swing = 0; swing < 10; swing++) {
             String busy = swing % 2 == 0 ? "s0" : "s3";
             topology.groups()
                     .forEach(group ->
                             queries.put(group.getId(), group.getWantedList().contains(busy) ? 500.0 : 0));
-            run(60);
+            run(119);
+            fullDisk = aDiskKeepsFilling ? "s5" : ""; // For a second, that server takes no replicas.
+            run(1);
+            fullDisk = "";
         }
 
         assertThat(moves.values()).anyMatch(seconds -> seconds.size() > 1);
@@ -143,6 +158,7 @@ class PlacementPlannerTest {
     private Heartbeat heartbeat(String server) {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setServer(server)
+                .setDiskFull(server.equals(fullDisk))
                 .setUsableHeapBytes(8L << 30)
                 .setUptimeS(second - starts.getOrDefault(server, -3_600))
                 .setCores(cores.getOrDefault(server, 4));
