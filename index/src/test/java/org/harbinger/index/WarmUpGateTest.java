@@ -42,6 +42,7 @@ class WarmUpGateTest {
         restart("s2");
         runSeconds(15);
         assertThat(nodes.get("s2").isCaughtUp()).isTrue();
+        assertThat(nodes.get("s2").mayWarmUp()).isCompleted();
         assertThat(nodes.get("s2").isWarmingUp()).isTrue();
         assertThat(health()).as("a rolling restart waits for this").isEqualTo(Health.DEGRADED);
 
@@ -60,6 +61,14 @@ class WarmUpGateTest {
 
         assertThat(nodes.get("s0").isWarmingUp()).isFalse();
         assertThat(nodes.get("s1").isWarmingUp()).isFalse();
+
+        runSeconds(20);
+        start("s2");
+        runSeconds(1);
+        assertThat(nodes.get("s2").isWarmingUp())
+                .as("the others are still cold")
+                .isFalse();
+        assertThat(nodes.values()).noneMatch(node -> node.mayWarmUp().isDone());
     }
 
     @Test

@@ -4,7 +4,6 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,52 +23,61 @@ public final class WarmUp {
     static final String THREAD_GROUP = "warm-up";
 
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-    /** Leaves time to end the sandbox, so that a server is ready 30 s after its process began. */
-    private static final Duration USUAL_END = Duration.ofSeconds(27);
-    /** For a server that took long to load its replicas. */
-    private static final Duration LEAST_USUAL_TIME = Duration.ofSeconds(15);
+    /** It usually takes about 100 core-seconds. The rest is for a server that has replicas to catch up meanwhile. */
+    private static final int LIMIT_CORE_SECONDS = 160;
     /** A smaller server has little room for the sandbox, and is not meant for heavy traffic. */
     private static final long LEAST_HEAP_BYTES = 1_000_000_000;
-    /** By then the compiler has done nearly all of its work, so a machine with many cores finishes early. */
-    private static final int ENOUGH_SEARCHES = 60_000;
+    /** By then the compiler has done nearly all of its work. */
+    private static final int ENOUGH_SEARCHES = 50_000;
 
-    /** Completes when the warm-up must end, and fails if a server of the sandbox halts. */
-    private final CompletableFuture<?> over;
+    private final Duration limit;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    private final int enoughSearches;
-
-    private WarmUp(CompletableFuture<?> over, int enoughSearches) {
-        this.enoughSearches = enoughSearches;
-        this.over = over;
+    /** It ends when it has done its work, or else after {@code limit}. */
+    public WarmUp(Duration limit) {
+        this.limit = limit;
+        if (limit.isZero()) {
+            ended.complete(null);
+        }
     }
 
-    /** How long this process should warm up from now on, unless the operator has said. */
-    public static Duration usualTime() {
-        if (Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES) {
-            return Duration.ZERO;
-        }
-        Duration left =
-                USUAL_END.minusMillis(ManagementFactory.getRuntimeMXBean().getUptime());
-        return left.compareTo(LEAST_USUAL_TIME) < 0 ? LEAST_USUAL_TIME : left;
+    /** The limit for this process, unless the operator has set one. */
+    public static Duration usualLimit() {
+        Runtime jvm = Runtime.getRuntime();
+        return jvm.maxMemory() < LEAST_HEAP_BYTES
+                ? Duration.ZERO
+                : Duration.ofSeconds(Math.clamp(LIMIT_CORE_SECONDS / jvm.availableProcessors(), 40, 130));
     }
 
-    /** Warms up in the background, for {@code time} at most, and only until the server is {@code needed}. The future never fails, since a cold server is only slow. */
-    public static CompletableFuture<Void> start(Duration time, CompletableFuture<?> needed) {
-        if (time.isZero()) {
-            return CompletableFuture.allOf();
-        }
-        LOG.info("Warming up for at most {} s; see --warm-up-s", time.toSeconds());
+    /** Never fails, since a cold server is only slow. */
+    public CompletableFuture<Void> ended() {
+        return ended;
+    }
+
+    /** Warms up in the background, from when the cluster can spare {@code node} until it needs it. */
+    public void startFor(IndexNode node) {
+        CompletableFuture.anyOf(node.warmedUp(), node.mayWarmUp()).thenRun(() -> {
+            if (node.isWarmingUp()) {
+                begin(node.warmedUp());
+            }
+        });
+    }
+
+    private void begin(CompletableFuture<?> needed) {
+        LOG.info("Warming up for at most {} s; see --warm-up-s", limit.toSeconds());
         CompletableFuture<Boolean> over =
-                needed.thenApply(_ -> true).completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS);
-        return rehearse(over, ENOUGH_SEARCHES)
+                needed.thenApply(_ -> true).completeOnTimeout(true, limit.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> gone = rehearse(over, ENOUGH_SEARCHES)
                 .thenAccept(searches -> LOG.info("Warmed up with {} made-up searches", searches))
                 .exceptionally(failure -> {
                     LOG.warn("Could not warm up, so the first minute of searches will be slow", failure);
                     return null;
                 });
+        // On a busy machine even ending the sandbox takes long, and the limit must hold all the same.
+        CompletableFuture.anyOf(gone, over).whenComplete((_, _) -> ended.complete(null));
     }
 
-    /** Gives how many searches were answered, once the sandbox is gone. */
+    /** Stops early at {@code over}, which it fails if a server halts. Gives how many searches were answered, once the sandbox is gone. */
     static CompletableFuture<Integer> rehearse(CompletableFuture<?> over, int enoughSearches) {
         // A thread joins the group of the thread that makes it, so the whole sandbox gives way to the real server.
         ThreadGroup threads = new ThreadGroup(THREAD_GROUP);
@@ -77,18 +85,20 @@ public final class WarmUp {
         PrintStream log = System.err;
         System.setErr(mutedFor(threads, log));
         return CompletableFuture.supplyAsync(
-                        new WarmUp(over, enoughSearches)::run,
+                        () -> run(over, enoughSearches),
                         Thread.ofPlatform().group(threads).name(THREAD_GROUP).daemon()::start)
                 .whenComplete((_, _) -> System.setErr(log));
     }
 
-    private int run() {
+    private static int run(CompletableFuture<?> over, int enoughSearches) {
         try (SandboxCluster cluster = new SandboxCluster(over::completeExceptionally)) {
             String apiKey = Secrets.newApiKey();
             Gateway gateway = cluster.startGateway(SandboxCity.GATEWAY, SandboxCity::radio);
-            await(cluster.start(SandboxCity.SHARD_SENSORS).thenCompose(node -> fill(node, gateway, apiKey)));
+            CompletableFuture<?> filled =
+                    cluster.start(SandboxCity.SHARD_SENSORS).thenCompose(node -> fill(node, gateway, apiKey));
+            CompletableFuture.anyOf(filled, over).join();
             try (SandboxTraffic traffic = new SandboxTraffic(cluster.urls(), apiKey, enoughSearches)) {
-                await(traffic.finished());
+                CompletableFuture.anyOf(traffic.finished(), over).join();
                 return traffic.answered();
             }
         } catch (IOException failure) {
@@ -100,11 +110,6 @@ public final class WarmUp {
         return CompletableFuture.allOf(
                 node.admin().putKey(new ApiKey("sandbox", Secrets.hash(apiKey), Integer.MAX_VALUE)),
                 node.admin().putGateways(List.of(gateway)).thenCompose(_ -> SandboxCity.load(node)));
-    }
-
-    /** Waits for a step, unless the warm-up must end first. */
-    private void await(CompletableFuture<?> step) {
-        CompletableFuture.anyOf(step, over).join();
     }
 
     /** The sandbox's servers log their elections and splits, which an operator would take for the real cluster's. */
