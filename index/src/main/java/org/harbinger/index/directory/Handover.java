@@ -50,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * intent at once, from the start, however late: the writer, a reader that finds it, and the partition's leader.
  */
 final class Handover {
-    /** So many new sensors would hold up most searches nearby, which is worth a second entry to avoid. */
-    private static final int FEWEST_BULK_ROWS = 100;
-
     private static final RowResult OUTDATED =
             RowResult.newBuilder().setStatus(RowStatus.ROW_STATUS_OUTDATED).build();
 
@@ -218,9 +215,7 @@ final class Handover {
                                         .toList(),
                                 row -> row.getIntent().getTarget(),
                                 batch -> {
-                                    Place.Builder place = Registrations.placing(clock)
-                                            .setConfirmedLater(rows.size() >= FEWEST_BULK_ROWS
-                                                    && batch.stream().noneMatch(Row::hasHome));
+                                    Place.Builder place = Registrations.placing(clock);
                                     batch.forEach(row -> place.addRows(registration(row, carried.get(row.getId()))));
                                     return Command.newBuilder().setPlace(place);
                                 })

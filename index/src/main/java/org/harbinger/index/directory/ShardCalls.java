@@ -28,7 +28,6 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.ShardEntry;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
-import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
 import org.harbinger.index.shard.wire.SensorDetail;
@@ -137,19 +136,9 @@ public final class ShardCalls {
 
     private CompletableFuture<List<Optional<RowResult>>> tryRows(long group, Command command) {
         return submit(group, command.toBuilder())
-                .thenCompose(applied -> command.getPlace().getConfirmedLater()
-                        ? confirm(group, applied)
-                        : CompletableFuture.completedFuture(applied))
                 .thenApply(applied -> applied.getRowsList().stream()
                         .map(row -> Optional.of(row).filter(_ -> row.getStatus() != RowStatus.ROW_STATUS_WRONG_SHARD))
                         .toList());
-    }
-
-    /** Once this is committed, no replica answers a search without the sensors that were {@code placed}. */
-    private CompletableFuture<Applied> confirm(long group, Applied placed) {
-        Place.Builder confirmation =
-                Place.newBuilder().setConfirmsChange(placed.getInfo().getChange());
-        return submit(group, Command.newBuilder().setPlace(confirmation)).thenApply(_ -> placed);
     }
 
     /** What the shard at each row's home holds for its id: the default instance if nothing. */

@@ -12,7 +12,6 @@ import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Observe;
-import org.harbinger.index.shard.wire.Place;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ public final class TouchedPlaces implements LongPredicate {
                         table,
                         command.getUploadModels().getRowsCount(),
                         i -> command.getUploadModels().getRows(i).getId());
-            case PLACE -> arrivals(table, command.getPlace());
+            case PLACE -> arrivals(table, command.getPlace().getRowsList());
             case FREEZE -> departures(table, command.getFreeze().getRowsList());
             case DEPART -> departures(table, command.getDepart().getRowsList());
             case SEAL -> new long[0]; // It stops only writes.
@@ -52,17 +51,10 @@ public final class TouchedPlaces implements LongPredicate {
         };
     }
 
-    /** A search may miss the new sensors of a bulk load until their confirmation is logged. See docs/contributing/reads.md. */
-    private static long @Nullable [] arrivals(SensorTable table, Place place) {
-        if (place.getConfirmsChange() > table.change()) {
-            return null;
-        }
-        List<Registration> rows = place.getRowsList();
-        LongStream newPlaces = place.getConfirmedLater()
-                ? LongStream.empty()
-                : rows.stream().mapToLong(row -> key(row.getLat(), row.getLon()) | REGISTRATION);
+    private static long[] arrivals(SensorTable table, List<Registration> rows) {
         return LongStream.concat(
-                        newPlaces, registeredPlaces(table, rows.stream().map(Registration::getId)))
+                        rows.stream().mapToLong(row -> key(row.getLat(), row.getLon()) | REGISTRATION),
+                        registeredPlaces(table, rows.stream().map(Registration::getId)))
                 .toArray();
     }
 

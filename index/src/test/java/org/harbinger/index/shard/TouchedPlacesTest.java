@@ -62,22 +62,6 @@ class TouchedPlacesTest {
         assertThat(registers(command, 20, -179.99999)).isFalse();
     }
 
-    @Test
-    void aBulkOfNewSensorsTouchesNothingButItsConfirmationTouchesEverythingUntilItIsApplied() {
-        Place.Builder bulk = Place.newBuilder()
-                .setConfirmedLater(true)
-                .addRows(Registration.newBuilder().setId("s"));
-        Command confirmation = Command.newBuilder()
-                .setPlace(Place.newBuilder().setConfirmsChange(1))
-                .build();
-
-        assertThat(TouchedPlaces.keys(table, Command.newBuilder().setPlace(bulk).build()))
-                .isEmpty();
-        assertThat(TouchedPlaces.keys(table, confirmation)).isNull();
-        table.publish();
-        assertThat(TouchedPlaces.keys(table, confirmation)).isEmpty();
-    }
-
     private boolean registers(Command.Builder command, double lat, double lon) {
         return LongStream.of(TouchedPlaces.keys(table, command.build()))
                 .filter(TouchedPlaces::isRegistration)
