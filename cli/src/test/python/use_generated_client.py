@@ -16,8 +16,8 @@ def main(url: str, token: str) -> None:
 
 def register(client: api.ApiClient) -> None:
     sensors = api.SensorsApi(client)
-    dock = {"kind": "bike-dock", "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
-    rows = [
+    dock: dict[str, object] = {"kind": "bike-dock", "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
+    rows: list[dict[str, object]] = [
         {**dock, "id": "plain"},
         {**dock, "id": "unknown", "kind": "no-such-kind"},
         {**dock, "id": "covered", "attributes": {"roof": "yes"}},

@@ -1,0 +1,1 @@
+"""Holds a finished record to the promises."""

@@ -1,0 +1,280 @@
+"""Holds the field's contact log to the budgets, and the servers' lists of contacts to that log."""
+
+import bisect
+import collections
+
+import city
+from checks.history import History
+from checks.record import Contact
+from checks.register import FOREVER
+from checks.verdict import Verdict
+
+HOUR_MS = 3_600_000
+READ_GAP_MS, REPORT_GAP_MS, SAVED_UP = 130_000, 300_000, 3
+IN_FLIGHT_MS = 5000  # A probe that was charged before a change may leave after it.
+SLACK_MS = 50
+STARVED_MS = 700_000
+
+
+def is_report(contact: Contact) -> bool:
+    return contact.outcome.startswith("report")
+
+
+def check(history: History, verdict: Verdict) -> None:
+    for id, contacts in history.contacts.items():
+        probes, reports = [c for c in contacts if not is_report(c)], [c for c in contacts if is_report(c)]
+        check_hour(history, verdict, id, contacts)
+        check_bucket(verdict, "P33", "reads keep to their bucket", probes, READ_GAP_MS)
+        check_bucket(verdict, "P34", "reports keep to their bucket", reports, REPORT_GAP_MS)
+        check_probes(history, verdict, id, contacts)
+        check_reports(history, verdict, id, reports)
+    everything = sorted(c for contacts in history.contacts.values() for c in contacts)
+    check_rests(history, verdict, everything)
+    check_withheld_word(history, verdict, [c for c in everything if not is_report(c)])
+    check_rates(history, verdict, [c for c in everything if not is_report(c)])
+    check_starving(history, verdict)
+    check_lists(history, verdict)
+
+
+def check_hour(history: History, verdict: Verdict, id: str, contacts: list[Contact]) -> None:
+    """A contact is a case only if the budget is nearly spent."""
+    for i, last in enumerate(contacts):
+        in_the_hour = i + 1 - bisect.bisect_right(contacts, (last.time - HOUR_MS + 1,))
+        if in_the_hour >= 25:
+            verdict.expect(
+                "P3", "at most 30 contacts in any hour, of sensors that had 25", in_the_hour <= 30, last, in_the_hour
+            )
+        for budget in {row["reads_per_hour"] for row in history.sensors.possible(id, last.time, last.time) if row} - {
+            30
+        }:
+            if i >= budget:
+                first = contacts[i - budget]
+                rows = history.sensors.possible(id, first.time - IN_FLIGHT_MS, last.time)
+                if all(row["reads_per_hour"] <= budget for row in rows if row):
+                    verdict.expect(
+                        "P32",
+                        "a sensor keeps to its own reads_per_hour",
+                        last.time - first.time >= HOUR_MS,
+                        budget,
+                        contacts[i - budget : i + 1],
+                    )
+            elif (
+                i == budget - 1 and history.end - last.time > 2 * READ_GAP_MS
+            ):  # Its budget is spent, and it was left alone.
+                verdict.expect("P32", "a sensor keeps to its own reads_per_hour", True)
+
+
+def check_bucket(verdict: Verdict, promise: str, name: str, contacts: list[Contact], gap_ms: float) -> None:
+    full_at = 0.0  # When the bucket would be full again.
+    for i, contact in enumerate(contacts):
+        if i >= SAVED_UP - 1:
+            verdict.expect(
+                promise,
+                name,
+                full_at - contact.time <= (SAVED_UP - 1) * gap_ms + SLACK_MS,
+                contacts[max(0, i - 6) : i + 1],
+            )
+        full_at = max(full_at, contact.time) + gap_ms * 0.999
+
+
+def left_gateway_at(history: History, contact: Contact) -> float | None:
+    """When the sensor left the contact's gateway, or None unless it may have been armed there."""
+    versions = history.sensors.during(contact.sensor, 0, contact.time)
+    there = [v for v in versions if v.value and v.value["gateway"] == contact.gateway]
+    armed = any(v.value["reports"] or history.was_lost(0, v.end) for v in there)  # A lost ledger counts as armed.
+    return max(v.end for v in there) + IN_FLIGHT_MS if armed else None
+
+
+def is_through_former_gateway(history: History, contact: Contact) -> bool:
+    return not is_report(contact) and (left_gateway_at(history, contact) or FOREVER) < contact.time
+
+
+def is_undisturbed(history: History, time: float) -> bool:
+    """Whether a reply at this time must have reached the shard's log."""
+    t0, t1 = time - IN_FLIGHT_MS, time + IN_FLIGHT_MS
+    return history.is_calm(t0, t1) and not history.faults_during(t0, t1)
+
+
+def check_probes(history: History, verdict: Verdict, id: str, contacts: list[Contact]) -> None:
+    highest, last = 0, None
+    for contact in contacts:
+        if not is_report(contact):
+            verdict.expect(
+                "P35", "each probe has a higher seq than any contact before it", contact.seq > highest, contact, highest
+            )
+            rows = [row for row in history.sensors.possible(id, contact.time - IN_FLIGHT_MS, contact.time) if row]
+            left = left_gateway_at(history, contact)
+            verdict.expect(
+                "P36",
+                "only a registered, unpaused sensor in service is read, through its gateway",
+                any(
+                    not row["paused"] and not row["out_of_service"] and (row["gateway"] == contact.gateway or left)
+                    for row in rows
+                ),
+                contact,
+                rows,
+            )
+            if left and is_through_former_gateway(history, contact):
+                cancels = [
+                    c
+                    for c in contacts
+                    if not is_report(c) and c.gateway == contact.gateway and left < c.time <= contact.time
+                ]
+                verdict.expect(
+                    "P36", "a former gateway makes at most three tries to cancel its arm", len(cancels) <= 3, cancels
+                )
+                confirmed = [c for c in cancels[:-1] if c.outcome == "reading" and is_undisturbed(history, c.time)]
+                verdict.expect(
+                    "P36",
+                    "a former gateway reads no more once its cancel was answered",
+                    not confirmed or history.was_lost(confirmed[-1].time, contact.time),
+                    cancels,
+                )
+            if (
+                last
+                and last.outcome == "reading"
+                and len(history.sensors.possible(id, last.time - IN_FLIGHT_MS, contact.time)) == 1
+            ):
+                verdict.expect(
+                    "P77",
+                    "a sensor is not read again while its reading is fresh",
+                    contact.time - last.time >= 5000,
+                    last,
+                    contact,
+                )
+            last = contact
+        highest = max(highest, contact.seq)
+
+
+def check_reports(history: History, verdict: Verdict, id: str, reports: list[Contact]) -> None:
+    heard_while_paused: set[int] = set()
+    since: int | None = None
+    for report in reports:
+        verdict.expect(
+            "P37",
+            "only a sensor with `reports` is armed",
+            history.may_report_from.get(id, FOREVER) <= report.time,
+            report,
+        )
+        rows = history.sensors.possible(id, (since or report.time) - IN_FLIGHT_MS, report.time)
+        if not all(row is None or row["paused"] for row in rows):
+            heard_while_paused, since = set(), None
+        elif report.outcome == "report":
+            heard_while_paused.add(report.seq)
+            since = since or report.time
+            verdict.expect(
+                "P37",
+                "pausing or removing a sensor ends its arm within two reports",
+                len(heard_while_paused) <= 2,
+                report,
+                since,
+            )
+
+
+def check_rests(history: History, verdict: Verdict, contacts: list[Contact]) -> None:
+    probes = [c for c in contacts if not is_report(c)]
+    spent: list[tuple[float, set[str] | None]] = [
+        (e["t0"], None) for e in history.of("restored", new_cluster=True) + history.of("recovered", everything=True)
+    ]
+    for restore, before in zip(history.of("restored", new_cluster=False), history.of("audit", when="before a restore")):
+        saved = {id for id, _ in history.of("backup", file=restore["file"])[0]["sensors"]}
+        spent.append((restore["t0"], saved - set(before["found"])))
+    for since, ids in spent:
+        for probe in probes:
+            if probe.time > since and (ids is None or probe.sensor in ids):
+                verdict.expect(
+                    "P38",
+                    "no read for 260 s after a restore or a recovery",
+                    probe.time - since >= 2 * READ_GAP_MS,
+                    probe,
+                    since,
+                )
+    for pause in history.of("fault", name="paused gateway"):
+        if history.is_calm(pause["t0"], pause["t1"]):
+            read = [
+                c for c in probes if c.gateway == pause["gateway"] and pause["t0"] + IN_FLIGHT_MS < c.time < pause["t1"]
+            ]
+            verdict.expect("P36", "a paused gateway's sensors are not read", not read, read[:3])
+
+
+def check_withheld_word(history: History, verdict: Verdict, probes: list[Contact]) -> None:
+    """Spent budgets would keep a cluster quiet too. The reads after the word show that they were not the cause."""
+    for e in history.of("word withheld"):
+        early = [c for c in probes if e["t0"] < c.time < e["t1"]]
+        verdict.expect(
+            "P61", "a new cluster reads no sensor until the old one is said to be stopped", not early, early[:3]
+        )
+        resumed = any(e["t1"] <= c.time <= e["resumed_by"] for c in probes)
+        verdict.expect("P61", "it reads again once that is said", resumed, e)
+
+
+def check_rates(history: History, verdict: Verdict, probes: list[Contact]) -> None:
+    by_gateway = collections.defaultdict(list)
+    for probe in probes:
+        by_gateway[probe.gateway].append(probe.time)
+    for gateway, times in by_gateway.items():
+        for first, last in zip(times, times[city.GATEWAY_READS_PER_S :]):
+            verdict.expect(
+                "P76",
+                "a gateway transmits no more than its reads_per_s",
+                last - first >= 1000 - SLACK_MS,
+                gateway,
+                first,
+                last,
+            )
+    for fault in history.of("fault", name="stay dead"):
+        before = sum(fault["t0"] - 20_000 <= c.time < fault["t0"] for c in probes) / 20
+        during = sum(fault["t0"] <= c.time < fault["t1"] for c in probes) * 1000 / (fault["t1"] - fault["t0"])
+        if before:
+            verdict.expect(
+                "P78", "contacts do not double while a dead server is replaced", during <= 2 * before, before, during
+            )
+
+
+def check_starving(history: History, verdict: Verdict) -> None:
+    """The hot sensors are asked for all the time. A fault may waste a read, and stops the clock of a ledger."""
+    for id in city.HOT:
+        probes = [c for c in history.contacts.get(id, ()) if not is_report(c)]
+        row = history.sensors.ever(id)[0]
+        if row["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0] and not row["reports"]:
+            for probe, following in zip(probes, [c.time for c in probes[1:]] + [history.end]):
+                if (
+                    probe.outcome == "reading"
+                    and history.end - probe.time > STARVED_MS
+                    and not history.was_lost(probe.time, following)
+                ):
+                    hurt_ms = sum(max(0, min(f["t1"], following) - max(f["t0"], probe.time)) for f in history.faults)
+                    verdict.expect(
+                        "P39",
+                        "a sensor in demand is read again within 700 s outside faults",
+                        following - probe.time - hurt_ms <= STARVED_MS,
+                        probe,
+                        following,
+                    )
+
+
+def check_lists(history: History, verdict: Verdict) -> None:
+    for event in history.of("contacts", status=200):
+        id, reply, where = event["id"], event["reply"], {key: event[key] for key in ("t0", "t1", "server")}
+        for entry in reply["contacts"]:
+            if entry["result"] == "reading":
+                tries = history.by_seq.get((id, entry["seq"]), ())
+                verdict.expect(
+                    "P40",
+                    "a listed reading is in the contact log",
+                    any(c.value == entry["value"] and c.gateway == entry["gateway"] for c in tries),
+                    id,
+                    where,
+                    entry,
+                    tries,
+                )
+        if reply["complete"]:
+            listed = {entry["seq"] for entry in reply["contacts"]}
+            lacking = [
+                c
+                for c in history.contacts.get(id, ())
+                if event["t1"] - HOUR_MS + 10_000 < c.time < event["t0"] and c.seq not in listed
+            ]
+            verdict.expect(
+                "P40", "a list that says `complete` has every contact", not lacking, id, where, lacking, sorted(listed)
+            )

@@ -1,0 +1,200 @@
+"""Checks healing, status, readiness, refusals, keys and the guards on access."""
+
+from checks.history import History
+from checks.verdict import Verdict
+from events import Event, Json
+
+HEAL_MS = 90_000
+WAITS = {
+    "copied back": "P53",
+    "drained": "P59",
+    "led after a recovery": "P61",
+    "whole after a recovery": "P61",
+    "created": "P50",
+    "healthy after a restore": "P64",
+    "led without a server that died under 10 s before a restart": "P54",
+    "led without a server that died over 10 s before a restart": "P54",
+}
+ISOLATING = "cut off", "cut from servers"
+
+
+def where(event: Event) -> Json:
+    return {key: event[key] for key in ("op", "t0", "t1", "server", "status", "error") if key in event}
+
+
+def check(history: History, verdict: Verdict) -> None:
+    check_healing(history, verdict)
+    check_refusals(history, verdict)
+    check_bystanders(history, verdict)
+    check_status(history, verdict)
+    check_readiness(history, verdict)
+    check_access(history, verdict)
+
+
+def check_healing(history: History, verdict: Verdict) -> None:
+    for heal in history.of("heal"):
+        verdict.expect(
+            "P50", "healthy within 90 s of the last fault", heal["healed"] and heal["t1"] - heal["t0"] <= HEAL_MS, heal
+        )
+    verdict.expect(
+        "P50",
+        "the run reaches its end, and every reply can be read",
+        not history.of("gave up") + history.of("exception"),
+        history.of("gave up"),
+        history.of("exception")[:2],
+    )
+    asked = history.of("needed an operator")
+    verdict.expect("P50", "the map goes on with no word from the operator", not asked, asked)
+    for wait in history.of("wait"):
+        verdict.expect(WAITS[wait["what"]], "groups get " + wait["what"], wait["held"], wait)
+    for n in history.servers:
+        steps = history.of("process", server=n)
+        for step, following in zip(steps, steps[1:] + [{"did": "end"}]):
+            if step["did"] in ("start", "CONT"):
+                verdict.expect("P51", "no server stops unasked", following["did"] != "stopped unasked", following)
+            if step["did"] == "TERM" and following["did"] == "exit":
+                verdict.expect(
+                    "P57", "SIGTERM ends a server within 15 s", following["t0"] - step["t0"] <= 15_000, step, following
+                )
+    for event in history.of("wrong recovery"):
+        verdict.expect("P61", "a recovery is refused if it " + event["what"], event["status"] > 200, event)
+    for event in history.of("recovered"):
+        verdict.expect("P61", "a recovery succeeds at the first try", event["tries"] == 1, event)
+
+
+def check_refusals(history: History, verdict: Verdict) -> None:
+    stuck = [f for f in history.of("fault", name="one dead")]
+    for op in "write", "model", "key", "contacts", "status", "try-key":
+        for e in history.of(op):
+            verdict.expect("P48", "no other request gets a 500", e["status"] != 500, where(e))
+            if e["status"] in (429, 503):
+                verdict.expect("P47", "429 and 503 carry Retry-After", e["retry_after"], where(e))
+            if history.is_up(e["server"], e["t0"], e["t1"]):
+                verdict.expect(
+                    "P27",
+                    "any other request to a running server ends within 39 s",
+                    e["t1"] - e["t0"] < 39_000,
+                    where(e),
+                )
+            if (
+                op == "write"
+                and e["method"] != "POST"
+                and any(f["t0"] + 5000 < e["t0"] < f["t1"] - 3000 for f in stuck)
+            ):
+                verdict.expect(
+                    "P47",
+                    "a write ends within 2 s while groups wait for a dead server",
+                    e["t1"] - e["t0"] <= 2250,
+                    where(e),
+                )
+            if op == "write" and history.is_calm(e["t0"], e["t1"]) and e["status"] != 0:
+                verdict.expect("P43", "a write succeeds outside faults", e["status"] == 200, where(e))
+    for e in history.of("bad input"):
+        named = (
+            e["status"] == 400 and "problem+json" in e["content_type"] and e["error"].get("parameter") == e["parameter"]
+        )
+        verdict.expect("P48", "bad input is refused by name", named, e)
+
+
+def check_bystanders(history: History, verdict: Verdict) -> None:
+    for spell in history.of("bystanders"):
+        verdict.expect("P62", "some searches and writes go on while a shard is lost", spell["ids"] and spell["queries"])
+        for e in history.of("write"):
+            if is_by_bystander(spell, e):
+                verdict.expect("P62", "a write elsewhere succeeds all through a recovery", e["status"] == 200, where(e))
+
+
+def is_by_bystander(spell: Event, write: Event) -> bool:
+    return spell["t0"] <= write["t0"] <= spell["t1"] and write["rows"].keys() <= set(spell["ids"])
+
+
+def check_status(history: History, verdict: Verdict) -> None:
+    started = history.of("heal")[0]["t0"] if history.of("heal") else history.end
+    for e in history.of("status"):
+        t0, t1, reply = e["t0"], e["t1"], e["reply"]
+        settled = history.is_up(e["server"], t0 - 10_000, t1) and t0 > started and t1 - t0 < 1900 or e["status"] == 200
+        if settled and not any(
+            f["name"] in ("wipe", "restore", "retire", "recovery", "shard loss")
+            for f in history.faults_during(t0 - 60_000, t1)
+        ):
+            verdict.expect("P55", "status answers on a running server", e["status"] == 200, where(e))
+        if not reply:
+            continue
+        if reply["health"] == "healthy":
+            sound = all(group["leader"] and group["copies"] >= len(group["members"]) for group in reply["groups"])
+            dead = [
+                f["servers"]
+                for f in history.faults_during(t0, t0)
+                if f["name"] in ("kill", "pause", "stay dead", *ISOLATING)
+                and f["t0"] + 2000 < t0
+                and t1 < f["t1"] - 100
+            ]
+            verdict.expect(
+                "P55",
+                "healthy means that every server answers and every group is whole",
+                sound and not dead,
+                where(e),
+                dead,
+            )
+        for fault in history.faults_during(t0, t0):
+            if (
+                fault["name"] == "gateway"
+                and fault["t0"] + 15_000 < t0
+                and t1 < fault["t1"]
+                and history.is_calm(fault["t0"], t1)
+            ):
+                if not any(
+                    f.get("gateway") == fault["gateway"]
+                    for f in history.of("fault", name="paused gateway")
+                    if f["t1"] > fault["t0"]
+                ):
+                    verdict.expect(
+                        "P58",
+                        "a silent gateway is named within 15 s",
+                        fault["gateway"] in reply["silent_gateways"],
+                        where(e),
+                        fault,
+                    )
+
+
+def check_readiness(history: History, verdict: Verdict) -> None:
+    isolations = [fault for fault in history.faults if fault["name"] in (*ISOLATING, "partition")]
+    stuck = history.of("fault", name="one dead")
+    for e in history.of("ready"):
+        t0, t1, n = e["t0"], e["t1"], e["server"]
+        if not history.is_up(n, t0 - 8200, t1):  # One that has just woken has had no time to notice a cut.
+            continue
+        if any(
+            n in f["servers"] and len(f["servers"]) == 1 and f["t0"] + 8200 < t0 and t1 < f["t1"] - 200
+            for f in isolations
+        ):
+            verdict.expect("P56", "/readyz fails within 8 s on a server that is cut off", e["status"] != 200, where(e))
+        elif history.is_calm(t0, t1):
+            verdict.expect("P56", "/readyz passes outside faults", e["status"] == 200, where(e))
+        elif any(f["t0"] + 5000 < t0 and t1 < f["t1"] and n not in f["servers"] for f in stuck):
+            verdict.expect("P56", "/readyz passes while a group is stuck", e["status"] == 200, where(e))
+
+
+def check_access(history: History, verdict: Verdict) -> None:
+    for e in history.of("try-key"):
+        allowed = set(history.keys.possible(e["name"], e["t0"] - 1000, e["t1"]))
+        if len(allowed) == 1 and e["status"] in (200, 401):
+            right = (e["status"] == 200) == (allowed == {True})
+            changed = max(v.start for v in history.keys.versions[e["name"]] if v.start <= e["t0"])
+            if history.is_calm(e["t0"] - 1000, e["t1"]):
+                verdict.expect(
+                    "P69", "a new or revoked key applies within a second", right, e["name"], where(e), changed
+                )
+            elif any(changed + 5000 < end and start < e["t0"] for start, end in history.calms):
+                verdict.expect(
+                    "P69",
+                    "a revocation that every server had heard stays in force",
+                    right or allowed == {True},
+                    e["name"],
+                    where(e),
+                    changed,
+                )
+    for e in history.of("closed"):
+        verdict.expect("P70", "apps, strangers and wrong secrets are refused", e["status"] == 401, e)
+    for e in history.of("file"):
+        verdict.expect("P71", "no log, data file or backup holds a secret", not e["secrets"], e)

@@ -1,0 +1,169 @@
+"""What does need an operator: a lost majority, a lost shard and a lost cluster."""
+
+import contextlib
+from time import sleep
+
+import city
+from driver.audits import Audits
+from driver.backups import Backups
+from driver.bystanders import Bystanders
+from driver.faults import Faults
+from driver.jobs import insist, together
+from driver.recorder import now
+from driver.recoveries import Recoveries
+from driver.switches import Switches
+from events import Json
+
+RESUMING_S = 15
+
+
+class Disasters:
+    def __init__(self, faults: Faults, switches: Switches) -> None:
+        self.faults, self.switches = faults, switches
+        self.cluster, self.api, self.random = faults.cluster, faults.api, faults.random
+        self.health = faults.health
+        self.audits, self.recoveries = Audits(self.health, switches), Recoveries(self.health)
+        self.backups = Backups(faults, self.audits, self.recoveries)
+
+    def recovery(self, rough: bool = False) -> None:
+        """Most holders of a shard are lost for good, just after one of the others was cut off.
+
+        If it is rough, they then start on their folders, and not on empty ones.
+        """
+        shard = self.random.choice(self._shards(self.health.heal(0)))
+        lagging, *lost = self.random.sample(shard, 1 + (len(shard) + 1) // 2)
+        with self.faults.fault("recovery", lost):
+            self._lose(lost, lagging)
+            self.recoveries.try_recovery("names a server that answers", lost + [lagging])
+            self.recoveries.try_recovery("leaves out a silent server", lost[:1])
+            self.recoveries.recover(lost, everything=len(shard) == len(self.cluster.servers))
+            self.recoveries.abandon_missing("a recovery")
+            if rough:
+                sleep(8)  # For writes that the lost servers lack.
+            self._replace(lost, wiped=not rough)
+        self.health.heal()
+        with self.audits.writes_held():
+            self.audits.audit("after a recovery")
+
+    def shard_loss(self) -> None:
+        """All holders of a shard are lost, though not all of the metadata's. The backup fills the hole."""
+        file = self.backups.back_up()
+        status = self.health.heal(0)
+        choices = [shard for shard in self._shards(status) if set(shard) != set(self._voters(status))]
+        if not choices:
+            self.cluster.note("skipped", what="no shard can be lost without the metadata")
+            return
+        self._lose_shard(status, self.random.choice(choices), file)
+
+    def local_loss(self) -> None:
+        """A shard is lost while the metadata keeps its majority. On few servers that takes shards of three copies."""
+        self._set_replicas(3)
+        file = self.backups.back_up()
+        status = self.health.heal(0)
+        voters = set(self._voters(status))
+        choices = [shard for shard in self._shards(status) if 2 * len(voters - set(shard)) > len(voters)]
+        if choices:
+            self._lose_shard(status, self.random.choice(choices), file, local=True)
+        else:
+            self.cluster.note("skipped", what="no shard can be lost without the metadata's majority")
+        self._set_replicas(5)
+
+    def minority(self, length_s: float) -> None:
+        """Most of the metadata voters are lost, and the operator takes this long to say that they have stopped."""
+        voters = self._voters(self.health.heal(0))
+        lost = self.random.sample(voters, len(voters) // 2 + 1)
+        with self.faults.fault("recovery", lost):
+            self._lose(lost)
+            self.recoveries.recover(lost, stopped=False)
+            t0 = now()
+            self.recoveries.abandon_missing("a recovery")
+            self._replace(lost)
+            sleep(length_s)
+            t1 = now()
+            insist(lambda: self.cluster.command("servers", "recover", "--old-cluster-stopped"), "giving the word", 3)
+            sleep(RESUMING_S)
+            self.cluster.note("word withheld", t0=t0, t1=t1, resumed_by=now())
+        self.health.heal()
+        with self.audits.writes_held():
+            self.audits.audit("after a recovery")
+
+    def restore(self) -> None:
+        """The whole cluster is lost some time after its backup, and restored into a new one."""
+        file = self.backups.back_up()
+        sleep(15)
+        with self.faults.fault("restore", self.cluster.servers), self.audits.writes_held():
+            self.switches.whole_writes_only.set()
+            for n in self.cluster.servers:
+                self.cluster.signal(n, "KILL")
+                self.cluster.wipe(n)
+                self.cluster.forget_folder(n)
+            self.cluster.note("new cluster")
+            self.cluster.create()
+            self.health.wait_for("created", lambda status: status["health"] == "healthy", 120)
+            self.backups.restore(file, new_cluster=True)
+        self.health.heal()
+
+    def _shards(self, status: Json) -> list[list[int]]:
+        return [
+            [int(name[1:]) for name in group["members"]]
+            for group in status["groups"]
+            if group["holds"] in city.KINDS and group["sensors"]
+        ]
+
+    def _voters(self, status: Json) -> list[int]:
+        return [int(name[1:]) for group in status["groups"] if group["holds"] == "map" for name in group["members"]]
+
+    def _set_replicas(self, count: int) -> None:
+        def is_applied() -> bool:
+            status = self.api.status()
+            copies = min(count, len(self.cluster.servers))
+            return status is not None and all(len(shard) == copies for shard in self._shards(status))
+
+        with self.faults.fault("replicas", gentle=True, count=count):
+            insist(lambda: self.cluster.command("settings", f"replicas={count}"), "setting the copies", 3)
+            insist(is_applied, "waiting for the copies", 200)
+        self.health.heal()
+
+    def _lose_shard(self, status: Json, lost: list[int], file: str, local: bool = False) -> None:
+        with self.faults.fault("shard loss", lost, local=local):
+            sensors = sum(
+                group["sensors"]
+                for group in status["groups"]
+                if group["holds"] in city.KINDS and set(group["members"]) == {f"s{n}" for n in lost}
+            )
+            self._lose(lost, shard_sensors=sensors)
+            with contextlib.ExitStack() as meanwhile:
+                if local:
+                    meanwhile.enter_context(Bystanders(self.api, self.faults.rows, self.cluster.running()).asking())
+                self.recoveries.recover(lost)
+                self._replace(lost)
+                self.health.wait_for(
+                    "whole after a recovery",
+                    lambda status: all(group["leader"] and group["copies"] >= 3 for group in status["groups"]),
+                    120,
+                )
+            with self.audits.writes_held():
+                self.audits.audit("before a restore")
+                self.backups.restore(file, new_cluster=False)
+        self.health.heal()
+
+    def _lose(self, lost: list[int], lagging: int | None = None, shard_sensors: int = 0) -> None:
+        """Writes from `t0` on may be held by the lost servers alone."""
+        self.switches.whole_writes_only.set()
+        sleep(3)
+        t0 = now() - 1000
+        with contextlib.ExitStack() as cuts:
+            if lagging:
+                cuts.enter_context(self.cluster.network.cut(lagging, self.faults.others(lagging)))
+                sleep(self.random.choice([0, 3, 7, 15, 25]))
+            together(*[lambda n=n: self.cluster.signal(n, "KILL") for n in lost])
+        self.cluster.note("loss", servers=lost, shard_sensors=shard_sensors, t0=t0, t1=now())
+        sleep(12)
+
+    def _replace(self, lost: list[int], wiped: bool = True) -> None:
+        for n in self.cluster.servers:
+            self.cluster.forget_folder(n)
+        for n in lost:
+            if wiped:
+                self.cluster.wipe(n)
+            self.cluster.start(n)

@@ -1,0 +1,59 @@
+"""Requests that must be refused, and secrets that must not be stored."""
+
+import glob
+import gzip
+import os
+
+import city
+from driver.api import Api
+from driver.cluster import Cluster
+from driver.recorder import now
+from events import Json
+
+SEARCH = "/v1/search?kind=bike-dock&gte=1&mode=count"
+
+
+def send_refused_requests(cluster: Cluster, api: Api) -> None:
+    for n in cluster.servers:
+        _ask_without_the_right(api, n)
+        _send_bad_input(api, n)
+
+
+def look_for_secrets(cluster: Cluster, api: Api) -> None:
+    known = [secret.encode() for secret in (*cluster.all_tokens, *api.keys)]
+    for pattern in "*.log", "backup*", "data?/**/*":
+        for name in filter(os.path.isfile, glob.glob(f"{cluster.folder}/{pattern}", recursive=True)):
+            with gzip.open(name) if name.endswith(".gz") else open(name, "rb") as file:
+                data = file.read()
+            api.save("file", name=name, secrets=sum(secret in data for secret in known), t0=now())
+
+
+def _ask_without_the_right(api: Api, server: int) -> None:
+    callers: list[dict[str, str]] = [{"X-Api-Key": api.keys[0]}, {}]
+    closed: list[tuple[str, str, Json | None]] = [
+        ("GET", "/v1/status", None),
+        ("GET", "/v1/keys", None),
+        ("GET", "/v1/sensors", None),
+        ("PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])),
+        ("DELETE", "/v1/sensors/s2000", None),
+        ("POST", "/v1/splits", {}),
+    ]
+    for headers, request in [(who, request) for who in callers for request in closed] + [
+        ({"X-Api-Key": "hbk_wrong"}, ("GET", SEARCH, None)),
+        ({"Authorization": "Bearer x"}, closed[0]),
+    ]:
+        api.save("closed", request=request[:2], **api.http.call(*request, headers, server=server)[0])
+
+
+def _send_bad_input(api: Api, server: int) -> None:
+    row = city.new_row(city.STILL[0])
+    requests: list[tuple[str, str, str, Json | None]] = [
+        ("wait_ms", "GET", SEARCH + "&wait_ms=4001", None),
+        ("colour", "GET", SEARCH + "&colour=red", None),
+        ("gte", "GET", SEARCH + "&gte=2", None),
+        ("lat", "PUT", "/v1/sensors/s2000", {**row, "lat": 91}),
+        ("gateway", "PUT", "/v1/sensors/s2000", {**row, "gateway": "none"}),
+        ("reads_per_hour", "PATCH", "/v1/sensors/s2000", {"reads_per_hour": 31}),
+    ]
+    for name, method, path, body in requests:
+        api.save("bad input", parameter=name, **api.operate(method, path, body, server=server)[0])

@@ -1,0 +1,50 @@
+"""The operator's part in a forced recovery."""
+
+import re
+import secrets
+
+import city
+from driver.health import Health
+from driver.jobs import GaveUp, insist
+from driver.recorder import now
+
+
+class Recoveries:
+    def __init__(self, health: Health) -> None:
+        self.health, self.cluster, self.api = health, health.cluster, health.api
+
+    def try_recovery(self, what: str, named: list[int]) -> None:
+        body = {"lost_servers": [f"s{n}" for n in named], "new_token": secrets.token_urlsafe(32)}
+        exchange, _ = self.api.operate("POST", "/v1/recoveries", body, server=self.cluster.running()[0], timeout_s=60)
+        self.cluster.note("wrong recovery", what=what, **exchange)
+
+    def recover(self, lost: list[int], everything: bool = False, stopped: bool = True) -> None:
+        t0, names = now(), ",".join(f"s{n}" for n in lost)
+        old = self.cluster.token.get()
+        tries = next((n for n in range(1, 5) if self._run_recovery(names, stopped)), None)
+        new_token = self.cluster.token.get() != old
+        self.cluster.note("recovered", tries=tries, everything=everything, new_token=new_token, t0=t0, t1=now())
+        if not tries:
+            raise GaveUp("the recovery kept failing")
+        self.health.wait_for(
+            "led after a recovery", lambda status: all(group["leader"] for group in status["groups"]), 60
+        )
+
+    def abandon_missing(self, after: str) -> None:
+        """Sensors that are known to be lost keep answers incomplete until the operator gives them up."""
+        if insist(lambda: self.api.operate("GET", "/v1/restores/basis")[1], "asking what is missing")["incomplete"]:
+            self.cluster.note("missing", after=after, problems=insist(self.api.status, "the status")["problems"])
+            insist(lambda: self.cluster.command("restore", "--abandon"), "abandoning what is missing", 10)
+
+    def _run_recovery(self, names: str, stopped: bool) -> bool:
+        """A recovery of the metadata replaces the token, and the old one must then be refused."""
+        old = self.cluster.token.get()
+        file, word = f"recovered-{now():.0f}.token", ["--old-cluster-stopped"] * stopped
+        done = self.cluster.command("servers", "recover", "--lost", names, "--out", file, *word)
+        if done and (saved := re.search(r"new token is in force.*?(recovered-\d+\.token[.\d]*)", self.cluster.output)):
+            self.cluster.take_token(saved[1])
+            for n in self.cluster.running():
+                request = "PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])
+                exchange, _ = self.api.http.call(*request, {"Authorization": "Bearer " + old}, server=n)
+                self.api.save("closed", request=request[:2], **exchange)
+        return done

@@ -1,0 +1,127 @@
+"""Lies about contacts."""
+
+from collections.abc import Callable
+from typing import Any
+
+import city
+from checks.contacts import is_undisturbed, left_gateway_at
+from checks.record import Contact
+from checks.register import FOREVER
+from events import Event, Row
+from lies.catalog import FAR, Lie, first, lie
+from lies.patient import NoMaterial, Patient
+
+
+def contacts(count: int, gap_ms: float, wanted: Callable[[Row], object] = lambda row: True, **how: Any) -> Lie:
+    """Adds contacts, long after the run, to a sensor that never changes."""
+
+    def plant(patient: Patient) -> None:
+        id = first(id for id in city.HOT if wanted(patient.history.sensors.ever(id)[0]))
+        patient.add_contacts(id, [FAR + i * gap_ms for i in range(count)], **how)
+
+    return plant
+
+
+lie("P3", "at most 30 contacts in any hour, of sensors that had 25")(contacts(31, 119_990))
+lie("P32", "a sensor keeps to its own reads_per_hour")(contacts(7, 599_000, lambda row: row["reads_per_hour"] == 6))
+lie("P33", "reads keep to their bucket")(contacts(4, 43_000))
+lie("P34", "reports keep to their bucket")(contacts(4, 99_000, outcome="report"))
+lie("P35", "each probe has a higher seq than any contact before it")(contacts(2, 10_000, seq=2**53))
+lie("P36", "only a registered, unpaused sensor in service is read, through its gateway")(
+    contacts(1, 0, gateway="elsewhere")
+)
+lie("P37", "only a sensor with `reports` is armed")(contacts(1, 0, lambda row: not row["reports"], outcome="report"))
+lie("P37", "pausing or removing a sensor ends its arm within two reports")(
+    lambda patient: patient.add_contacts(city.MODELS[0], [FAR, FAR + 400_000, FAR + 800_000], "report")
+)
+lie("P76", "a gateway transmits no more than its reads_per_s")(contacts(city.GATEWAY_READS_PER_S + 1, 18))
+lie("P77", "a sensor is not read again while its reading is fresh")(contacts(2, 4000))
+
+
+@lie("P38", "no read for 260 s after a restore or a recovery")
+def read_after_restore(patient: Patient) -> None:
+    patient.add_contacts(city.HOT[1], [first(patient.history.of("restored", new_cluster=True))["t0"] + 259_000])
+
+
+@lie("P61", "a new cluster reads no sensor until the old one is said to be stopped")
+def read_before_the_word(patient: Patient) -> None:
+    patient.add_contacts(city.HOT[1], [first(patient.history.of("word withheld"))["t1"] - 10])
+
+
+@lie("P61", "it reads again once that is said")
+def no_read_after_the_word(patient: Patient) -> None:
+    said = first(patient.history.of("word withheld"))["t1"]
+    patient.contacts = [contact for contact in patient.contacts if contact.time < said]
+
+
+def former_gateway(patient: Patient) -> tuple[str, str]:
+    """A sensor that is read now, and a gateway that it has left, where it may have been armed."""
+    for id in city.BULK:
+        rows = [v.value for v in patient.history.sensors.versions[id] if v.value]
+        if rows[0]["reports"] and rows[0]["gateway"] not in [row["gateway"] for row in rows[1:]] and len(rows) > 3:
+            return id, rows[0]["gateway"]
+    raise NoMaterial
+
+
+@lie("P36", "a former gateway makes at most three tries to cancel its arm")
+def endless_cancels(patient: Patient) -> None:
+    id, gateway = former_gateway(patient)
+    patient.add_contacts(id, [FAR + n * 400_000 for n in range(4)], gateway=gateway)
+
+
+@lie("P36", "a former gateway reads no more once its cancel was answered")
+def needless_cancel(patient: Patient) -> None:
+    history = patient.history
+    id, gateway = former_gateway(patient)
+    left = left_gateway_at(history, Contact(FAR, gateway, id, "reading", 0, 0)) or FOREVER
+    times = (at for start, end in history.calms for at in range(int(start), int(end), 500))
+    at = first(at for at in times if at > left and is_undisturbed(history, at) and not history.was_lost(at, FAR))
+    patient.add_contacts(id, [at, FAR], gateway=gateway)
+
+
+@lie("P36", "no reading through a former gateway is shown")
+def shown_cancel(patient: Patient) -> None:
+    id, gateway = former_gateway(patient)
+    patient.add_contacts(id, [FAR], gateway=gateway)
+    _, _, row = patient.row(lambda row: "reading" in row)
+    row["id"], row["reading"]["seq"] = id, 2**53
+
+
+@lie("P36", "a paused gateway's sensors are not read")
+def read_through_paused_gateway(patient: Patient) -> None:
+    pause = first(
+        f for f in patient.history.of("fault", name="paused gateway") if patient.history.is_calm(f["t0"], f["t1"])
+    )
+    patient.add_contacts(city.HOT[1], [pause["t0"] + 5100], gateway=pause["gateway"])
+
+
+@lie("P78", "contacts do not double while a dead server is replaced")
+def recovery_storm(patient: Patient) -> None:
+    fault = first(patient.history.of("fault", name="stay dead"))
+    patient.add_contacts(city.HOT[1], [fault["t0"] - 1])
+    for id in city.STILL + city.BULK:
+        patient.add_contacts(id, [fault["t0"] + 1000, fault["t0"] + 9000])
+
+
+@lie("P39", "a sensor in demand is read again within 700 s outside faults")
+def starve(patient: Patient) -> None:
+    start = patient.history.of("run")[0]["t0"]
+    patient.add_contacts(
+        first(
+            id
+            for id in city.HOT
+            if (row := patient.history.sensors.ever(id)[0])["reads_per_hour"] == 30
+            and row["kind"] == city.KINDS[0]
+            and not row["reports"]
+        ),
+        [start - 700_000],
+    )
+
+
+@lie("P40", "a listed reading is in the contact log", "a list that says `complete` has every contact")
+def mislist(patient: Patient) -> None:
+    def fits(event: Event) -> object:
+        entries = event["reply"]["contacts"]
+        return event["reply"]["complete"] and len(entries) > 1 and entries[0]["result"] == "reading"
+
+    patient.event("contacts", fits, status=200)["reply"]["contacts"][0]["seq"] += 1000
