@@ -8,3 +8,5 @@ Exchange = Json  # A request's `server`, `t0`, `t1` and `status`.
 Page = Json  # An exchange with its `answer`.
 Query = Json  # A search's parameters.
 Row = Json  # A sensor, as registered or as shown in an answer.
+
+READS = "search", "lookup", "layer", "watch"  # The bulky events, which are kept apart and judged one at a time.

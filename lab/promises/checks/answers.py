@@ -1,9 +1,11 @@
-"""Runs all the checks of one search. Those of its ranking and its time are here."""
+"""Runs all the checks of one search. Those of the answer as a whole are here."""
 
 import city
-from checks.listings import check_counts, check_scope
-from checks.rows import ROUNDING_MS, check_row
-from checks.scope import MARGIN_M
+from checks.listings import SHARED_COUNT_MS, check_counts, check_scope
+from checks.recoveries import check_source
+from checks.register import FOREVER
+from checks.rows import FRESH_MS, ROUNDING_MS, check_row
+from checks.scope import MARGIN_M, in_range, scope
 from checks.search import Search, unix_ms
 from checks.service import check_service
 
@@ -15,6 +17,11 @@ def check(search: Search) -> None:
         return
     check_scope(search)
     check_counts(search)
+    if "session" not in search.event:
+        check_counted(search)
+    elif search.pages[0]["complete"]:
+        ids = [row["id"] for row in search.pages[0]["rows"]]
+        check_source(search.history, search.verdict, ids, search.first["t0"], search.first["t1"])
     if "in_s" in search.query or "at" in search.query:
         check_later_time(search)
     if search.mode == "top":
@@ -71,3 +78,21 @@ def check_later_time(search: Search) -> None:
             row["label"] == "verified-match" for row in page["rows"]
         )
         search.expect("P96", "nothing is verified for a later time", not verified, search.where(page))
+
+
+def check_counted(search: Search) -> None:
+    """No row names the verified matches that are only counted. So enough sensors must have had such a reading."""
+    history, page = search.history, search.pages[0]
+    listed = {row["id"] for row in page["rows"] if row["label"] == "verified-match"}
+    if (counted := page["counts"]["verified_match"] - len(listed)) > 0:
+        oldest = (
+            max(page["t0"] + page.get("counted_for_ms", FOREVER), unix_ms(page["sent_at"])) - FRESH_MS - ROUNDING_MS
+        )
+        fresh = {
+            id
+            for id in scope(history, search.query, page["t0"] - SHARED_COUNT_MS, page["t1"])[1] - listed
+            for c in history.contacts.get(id, ())
+            if oldest <= c.time <= page["t1"] and c.outcome == "reading" and in_range(search.query, c.value)
+        }
+        seen = search.where(page), counted, len(fresh), page.get("counted_for_ms")
+        search.expect("P83", "counted matches have readings that last for counted_for_ms", counted <= len(fresh), *seen)

@@ -30,7 +30,7 @@ def check(history: History, verdict: Verdict) -> None:
         check_reports(history, verdict, id, reports)
     everything = sorted(c for contacts in history.contacts.values() for c in contacts)
     check_rests(history, verdict, everything)
-    check_withheld_word(history, verdict, [c for c in everything if not is_report(c)])
+    check_withheld_confirmation(history, verdict, [c for c in everything if not is_report(c)])
     check_rates(history, verdict, [c for c in everything if not is_report(c)])
     check_starving(history, verdict)
     check_lists(history, verdict)
@@ -197,9 +197,9 @@ def check_rests(history: History, verdict: Verdict, contacts: list[Contact]) -> 
             verdict.expect("P36", "a paused gateway's sensors are not read", not read, read[:3])
 
 
-def check_withheld_word(history: History, verdict: Verdict, probes: list[Contact]) -> None:
-    """Spent budgets would keep a cluster quiet too. The reads after the word show that they were not the cause."""
-    for e in history.of("word withheld"):
+def check_withheld_confirmation(history: History, verdict: Verdict, probes: list[Contact]) -> None:
+    """Spent budgets would keep a cluster quiet too. Later reads show that they were not the cause."""
+    for e in history.of("confirmation withheld"):
         early = [c for c in probes if e["t0"] < c.time < e["t1"]]
         verdict.expect(
             "P61", "a new cluster reads no sensor until the old one is said to be stopped", not early, early[:3]

@@ -11,7 +11,13 @@ from checks.record import Contact
 from checks.register import FOREVER, Register, Version, Write, Writes
 from events import Event
 
+ISOLATING = "cut off", "cut from servers"
 SPELL_MS = 30_000
+
+
+def in_force(fault: Event) -> tuple[float, float]:
+    """When a fault was certainly in force. A cut says so itself; a signal is given some time to take effect."""
+    return fault.get("in_force") or (fault["t0"] + 2000, fault["t1"] - 100)
 
 
 class History:

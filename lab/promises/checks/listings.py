@@ -8,10 +8,12 @@ from checks.scope import in_boxes, scope
 from checks.search import Search
 from events import Json
 
+SHARED_COUNT_MS = 1050  # A count with no area may be a second old.
+
 
 def check_scope(search: Search) -> None:
     history, expect, query, where = search.history, search.expect, search.query, search.where(search.first)
-    shared_ms = 1050 if search.mode == "count" and not {"radius", "bbox", "shape"} & set(query) else 0
+    shared_ms = SHARED_COUNT_MS if search.mode == "count" and not {"radius", "bbox", "shape"} & set(query) else 0
     t0, t1 = search.first["t0"] - shared_ms, search.first["t1"]
     must, may = scope(history, query, t0, t1)
     ids = [row["id"] for page in search.pages for row in page["rows"]]

@@ -1,6 +1,6 @@
 """Checks healing, status, readiness, refusals, keys and the guards on access."""
 
-from checks.history import History
+from checks.history import ISOLATING, History, in_force
 from checks.verdict import Verdict
 from events import Event, Json
 
@@ -15,7 +15,6 @@ WAITS = {
     "led without a server that died under 10 s before a restart": "P54",
     "led without a server that died over 10 s before a restart": "P54",
 }
-ISOLATING = "cut off", "cut from servers"
 
 
 def where(event: Event) -> Json:
@@ -44,7 +43,7 @@ def check_healing(history: History, verdict: Verdict) -> None:
         history.of("exception")[:2],
     )
     asked = history.of("needed an operator")
-    verdict.expect("P50", "the map goes on with no word from the operator", not asked, asked)
+    verdict.expect("P50", "the metadata goes on without the operator", not asked, asked)
     for wait in history.of("wait"):
         verdict.expect(WAITS[wait["what"]], "groups get " + wait["what"], wait["held"], wait)
     for n in history.servers:
@@ -56,10 +55,6 @@ def check_healing(history: History, verdict: Verdict) -> None:
                 verdict.expect(
                     "P57", "SIGTERM ends a server within 15 s", following["t0"] - step["t0"] <= 15_000, step, following
                 )
-    for event in history.of("wrong recovery"):
-        verdict.expect("P61", "a recovery is refused if it " + event["what"], event["status"] > 200, event)
-    for event in history.of("recovered"):
-        verdict.expect("P61", "a recovery succeeds at the first try", event["tries"] == 1, event)
 
 
 def check_refusals(history: History, verdict: Verdict) -> None:
@@ -120,14 +115,17 @@ def check_status(history: History, verdict: Verdict) -> None:
             verdict.expect("P55", "status answers on a running server", e["status"] == 200, where(e))
         if not reply:
             continue
+        if history.is_calm(t0, t1):
+            alone = [group for group in reply["groups"] if len(group["members"]) < 2]
+            verdict.expect("P88", "no split or new kind puts a group on one server", not alone, where(e), alone)
         if reply["health"] == "healthy":
             sound = all(group["leader"] and group["copies"] >= len(group["members"]) for group in reply["groups"])
             dead = [
                 f["servers"]
                 for f in history.faults_during(t0, t0)
                 if f["name"] in ("kill", "pause", "stay dead", *ISOLATING)
-                and f["t0"] + 2000 < t0
-                and t1 < f["t1"] - 100
+                and in_force(f)[0] < t0
+                and t1 < in_force(f)[1]
             ]
             verdict.expect(
                 "P55",
@@ -196,5 +194,9 @@ def check_access(history: History, verdict: Verdict) -> None:
                 )
     for e in history.of("closed"):
         verdict.expect("P70", "apps, strangers and wrong secrets are refused", e["status"] == 401, e)
+    for e in history.of("closed", replaced_token=True):
+        verdict.expect("P82", "a replaced token saves nothing, on any server", e["status"] == 401, e)
+    for e in history.of("twin key"):
+        verdict.expect("P87", "ending a key ends another with its secret", e["status"] == 401, e)
     for e in history.of("file"):
         verdict.expect("P71", "no log, data file or backup holds a secret", not e["secrets"], e)

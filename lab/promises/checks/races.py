@@ -13,6 +13,12 @@ def is_judged(history: History, e: Event) -> bool:
     )
 
 
+def arrived_first(history: History, e: Event) -> bool:
+    """The guarantee excuses a write that lay in the socket of a paused server, or through a stall of under 0.4 s."""
+    t0, t1 = e["first"]["t0"], e["second"]["t0"]
+    return t1 - t0 > 400 + 40 and history.is_up(e["first"]["server"], t0, t1)
+
+
 def check(history: History, verdict: Verdict) -> None:
     for e in filter(lambda e: is_judged(history, e), history.of("race")):
         found = e["found"] or {}
@@ -31,6 +37,10 @@ def check(history: History, verdict: Verdict) -> None:
         put, deleted = e["statuses"]["PUT"] == 200, e["statuses"]["DELETE"] == 200
         holds = not (put and deleted) and e["found"] != [200, 404] and not (put and e["found"][0] == 404)
         verdict.expect("P4", "no sensor outlives its kind or gateway, or goes with it", holds, e)
+    for e in filter(lambda e: is_judged(history, e) and arrived_first(history, e), history.of("overtaken")):
+        verdict.expect("P79", "a write is not undone by one that arrived before it", e["found"] == e["kept"], e)
+    for e in filter(lambda e: is_judged(history, e), history.of("shortened")):
+        verdict.expect("P80", "every search goes by a change to a kind at once", set(e["labels"]) <= {"unchecked"}, e)
     for e in history.of("export"):
         check_listing(history, verdict, "P46", "an export", e, e["listed"])
     for e in history.of("import"):

@@ -70,7 +70,7 @@ def check_order(verdict: Verdict, shown: Shown) -> None:
     for id, seq in shown.first_reply:
         numbers[id].append(seq)
     for id, seqs in numbers.items():
-        higher = None  # The earliest reply with a higher number.
+        higher: tuple[float, ...] | None = None  # The earliest reply with a higher number.
         for seq in sorted(seqs, reverse=True):
             if higher:
                 verdict.expect(
@@ -81,5 +81,10 @@ def check_order(verdict: Verdict, shown: Shown) -> None:
                     seq,
                     shown.last_request[id, seq],
                     higher,
+                )
+            if higher and (claim := shown.last_current.get((id, seq))):
+                current = claim[0] <= higher[0]
+                verdict.expect(
+                    "P99", "a complete status covers every reading shown 2 s before", current, id, seq, claim, higher
                 )
             higher = min(higher or (FOREVER,), (*shown.first_reply[id, seq], seq))

@@ -3,7 +3,7 @@
 import city
 import shapes
 from checks.register import FOREVER
-from checks.scope import MARGIN_M, in_range
+from checks.scope import MARGIN_M, in_range, is_at
 from checks.search import Search, unix_ms
 from events import Json, Page, Row
 
@@ -115,7 +115,7 @@ def check_registration(search: Search, row: Row, versions: list[Row], where: Jso
     if not versions:
         return  # check_scope has it.
     if "lat" in row:
-        own = any(abs(v["lat"] - row["lat"]) < 1e-8 and abs(v["lon"] - row["lon"]) < 1e-8 for v in versions)
+        own = any(is_at(v, row) for v in versions)
         true = (
             "distance_m" not in row
             or abs(city.meters(search.query["lat"], search.query["lon"], row["lat"], row["lon"]) - row["distance_m"])

@@ -22,6 +22,10 @@ def in_boxes(boxes: list[list[float]], row: Row) -> bool:
     )
 
 
+def is_at(version: Row, row: Row) -> bool:
+    return abs(version["lat"] - row["lat"]) < 1e-8 and abs(version["lon"] - row["lon"]) < 1e-8
+
+
 def depth_m(query: Query, row: Row | None) -> float:
     """About how far inside the scope a registration is. It is negative outside."""
     if not row or row["kind"] != query["kind"] or query.get("where.zone") not in (None, row["attributes"].get("zone")):

@@ -30,6 +30,7 @@ class Search:
 
     def __init__(self, history: History, verdict: Verdict, shown: Shown, event: Event) -> None:
         self.history, self.expect, self.shown, self.event = history, verdict.expect, shown, event
+        self.verdict = verdict
         self.query, self.first = event["query"], event["pages"][0]
         self.mode = self.query.get("mode", "reliable")
         self.wait_ms = self.query.get("wait_ms", 0 if self.mode == "count" else 1000)

@@ -13,6 +13,7 @@ class Shown:
         # For each id and seq, a time and a server.
         self.first_reply: dict[tuple[str, int], tuple[float, int]] = {}
         self.last_request: dict[tuple[str, int], tuple[float, int]] = {}
+        self.last_current: dict[tuple[str, int], tuple[float, int]] = {}
         self.readings: set[tuple[str, int, float, str]] = set()
         self.places: dict[tuple[str, int, float, float], float] = {}
         self.times = 0
@@ -43,11 +44,18 @@ class Shown:
             )
             self._delivered[session, id] = max(before, reading["seq"])
 
+    def note_current(self, id: str, seq: int, at: float, server: int | None) -> None:
+        """A watch has said that this was still the sensor's newest reading at that time."""
+        claim = at, server or 0
+        self.last_current[id, seq] = max(claim, self.last_current.get((id, seq), claim))
+
     def add(self, other: "Shown") -> None:
         for key, reply in other.first_reply.items():
             self.first_reply[key] = min(reply, self.first_reply.get(key, reply))
         for key, request in other.last_request.items():
             self.last_request[key] = max(request, self.last_request.get(key, request))
+        for key, claim in other.last_current.items():
+            self.last_current[key] = max(claim, self.last_current.get(key, claim))
         self.readings |= other.readings
         self.places.update(other.places)
         self.times += other.times

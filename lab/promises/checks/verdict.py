@@ -6,8 +6,10 @@ import re
 
 Check = tuple[str, str]  # A promise's id, and what is checked.
 KEPT = 40
-# The project's own aim for these is 99.9%.
+# The project's own aim for these is 99.9%, and 99% for the delay of a watch.
 TOLERATED = {
+    "a watch is at most 1 s behind the registry outside faults": 0.01,
+    "a layer is served outside faults": 0.001,
     "whole outside faults": 0.001,
     "whole during a split or a drain": 0.001,
     "whole while a gateway is dead": 0.001,

@@ -5,7 +5,7 @@ import random
 import time
 from collections.abc import Iterable
 from typing import Any
-from urllib.parse import quote, urlencode
+from urllib.parse import quote, urlencode, urlsplit
 
 import city
 import shapes
@@ -43,8 +43,8 @@ class Token:
 
 
 class Api:
-    def __init__(self, recorder: Recorder, servers: list[int], token: Token, keys: Iterable[str] = ()) -> None:
-        self.http, self.save, self.keys, self._token = Http(servers), recorder.save, list(keys), token
+    def __init__(self, recorder: Recorder, http: Http, token: Token, keys: Iterable[str] = ()) -> None:
+        self.http, self.save, self.keys, self._token = http, recorder.save, list(keys), token
 
     def operate(
         self, method: str, path: str, body: Json | list[Json] | None = None, ticket: str | None = None, **options: Any
@@ -75,6 +75,24 @@ class Api:
                 time.sleep(0.5)
         self.save("search", query=query, pages=pages, **notes)
         return pages[0]
+
+    def watch(self, query: Query, length_s: float, key: str | None = None, **notes: Any) -> None:
+        headers = {"X-Api-Key": key or random.choice(self.keys)}
+        exchange, events = self.http.listen("/v1/watch?" + urlencode(query), headers, length_s)
+        self.save("watch", query=query, events=events, **exchange, **notes)
+
+    def list_layer(self, query: Query, rest_s: float) -> None:
+        """Follows the pages of an OGC layer, each on any server, until the last or one that fails."""
+        headers, pages = {"X-Api-Key": random.choice(self.keys)}, []
+        filters = {name: value for name, value in query.items() if name != "kind"}
+        link = f"/ogc/collections/{query['kind']}/items?{urlencode(filters)}"
+        while link:
+            url = urlsplit(link)
+            page, answer = self.http.call("GET", f"{url.path}?{url.query}", None, headers, timeout_s=40)
+            pages.append({**page, "answer": answer})
+            link = next((to["href"] for to in (answer or {}).get("links", ()) if to["rel"] == "next"), "")
+            time.sleep(rest_s if link else 0)
+        self.save("layer", query=query, pages=pages)
 
     def look_up(self, ids: list[str], **options: Any) -> dict[str, Row] | None:
         """Returns the states by id, or None."""

@@ -5,11 +5,17 @@ from datetime import UTC, datetime, timedelta
 
 import city
 import shapes
+from city import Place
 from driver.api import Api
 from driver.jobs import Job
 from events import Query
 
 NAMED = "id,label,reason,probability,age_s,lat,lon,distance_m,reading,name,attributes"
+
+
+def _box(middle: Place, radius_m: float) -> str:
+    (lat, lon), reach = middle, radius_m / 100_000
+    return ",".join(f"{x:.7f}" for x in (lon - reach, lat - reach, lon + reach, lat + reach))
 
 
 class Apps:
@@ -25,6 +31,8 @@ class Apps:
             self.page: 1.2,
             self.page_slowly: 0.03,
             self.whole_kind: 0.5,
+            self.list_layer: 0.5,
+            self.watch: 0.15,
             self.rank_after_verifying: 0.5,
         }
 
@@ -43,8 +51,7 @@ class Apps:
             wait_ms=random.choice([0, 0, 1000]),
         )
         if random.random() < 0.2:
-            lat, lon, reach = query.pop("lat"), query.pop("lon"), query.pop("radius") / 100_000
-            query["bbox"] = ",".join(f"{x:.7f}" for x in (lon - reach, lat - reach, lon + reach, lat + reach))
+            query["bbox"] = _box((query.pop("lat"), query.pop("lon")), query.pop("radius"))
         extras: list[tuple[float, Query]] = [
             (0.15, {"max_age_s": random.choice([3, 20, 60, 200])}),
             (0.15, {"where.zone": "a"}),
@@ -104,6 +111,16 @@ class Apps:
             self.api.search({**query, "mode": "count"})
         else:
             self.api.search({**query, "limit": 600, "fields": "id,label"}, rest_s=random.choice([0, 2]))
+
+    def list_layer(self) -> None:
+        box = _box(random.choice([city.busy_spot(), city.anywhere()]), random.choice([300, 1400]))
+        query = {"kind": random.choices(city.KINDS, (6, 1, 1))[0], "bbox": box, "limit": random.choice([40, 1000])}
+        self.api.list_layer(query, rest_s=random.choice([0, 0.3, 2]))
+
+    def watch(self) -> None:
+        place, radius_m = random.choice([(city.busy_spot(), 80), (city.busy_spot(), 600), (city.anywhere(), 1400)])
+        more: Query = random.choice([{}, {}, {"reject_below": 0}, {"where.zone": "a"}])
+        self.api.watch(city.new_query(place, radius_m, **more), random.choice([10, 30, 60]))
 
     def rank_after_verifying(self) -> None:
         query = city.new_query(city.near(city.busy_spot()), 80)

@@ -1,6 +1,7 @@
 """The real processes: servers with default settings, the field, the Java client and the operator's commands."""
 
 import contextlib
+import glob
 import os
 import resource
 import shutil
@@ -144,6 +145,10 @@ class Cluster:
         shutil.rmtree(self.data(n))
         shutil.copytree(self.data(n) + ".old", self.data(n))
 
+    def note_files_set_aside(self, servers: list[int]) -> None:
+        for n in servers:
+            self.note("set aside", server=n, files=len(glob.glob(self.data(n) + "/written-off-*")))
+
     def damage(self, n: int, random: Random) -> None:
         """Spoils one file of a stopped server."""
         self.damaged = n
@@ -223,13 +228,14 @@ class Cluster:
             self._java.stdin.close()
             self._java.wait(30)
 
-    def command(self, *words: str, timeout_s: float = 240) -> bool:
+    def command(self, *words: str, timeout_s: float = 240, **variables: str) -> bool:
         """Runs one of the operator's commands, and returns whether it succeeded."""
         environment = {
             **os.environ,
             "JAVA_OPTS": "-Xmx300m",
             "HARBINGER_TOKEN": self.token.get(),
             "HARBINGER_URL": ",".join(map(url, self.running() or self.servers)),
+            **variables,
         }
         t0 = now()
         try:

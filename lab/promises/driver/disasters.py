@@ -1,6 +1,7 @@
 """What does need an operator: a lost majority, a lost shard and a lost cluster."""
 
 import contextlib
+from collections.abc import Iterator
 from time import sleep
 
 import city
@@ -40,8 +41,10 @@ class Disasters:
             self.recoveries.abandon_missing("a recovery")
             if rough:
                 sleep(8)  # For writes that the lost servers lack.
-            self._replace(lost, wiped=not rough)
+            self.replace(lost, wiped=not rough)
         self.health.heal()
+        if rough:
+            self.cluster.note_files_set_aside(lost)
         with self.audits.writes_held():
             self.audits.audit("after a recovery")
 
@@ -77,12 +80,14 @@ class Disasters:
             self.recoveries.recover(lost, stopped=False)
             t0 = now()
             self.recoveries.abandon_missing("a recovery")
-            self._replace(lost)
+            self.replace(lost)
             sleep(length_s)
             t1 = now()
-            insist(lambda: self.cluster.command("servers", "recover", "--old-cluster-stopped"), "giving the word", 3)
+            insist(
+                lambda: self.cluster.command("servers", "recover", "--old-cluster-stopped"), "resuming the gateways", 3
+            )
             sleep(RESUMING_S)
-            self.cluster.note("word withheld", t0=t0, t1=t1, resumed_by=now())
+            self.cluster.note("confirmation withheld", t0=t0, t1=t1, resumed_by=now())
         self.health.heal()
         with self.audits.writes_held():
             self.audits.audit("after a recovery")
@@ -102,6 +107,24 @@ class Disasters:
             self.health.wait_for("created", lambda status: status["health"] == "healthy", 120)
             self.backups.restore(file, new_cluster=True)
         self.health.heal()
+
+    @contextlib.contextmanager
+    def losing(self, lost: list[int], shard_sensors: int = 0) -> Iterator[None]:
+        """Kills these servers at the end. Writes from `t0` on may be held by them alone."""
+        self.switches.whole_writes_only.set()
+        sleep(3)
+        t0 = now() - 1000
+        yield
+        together(*[lambda n=n: self.cluster.signal(n, "KILL") for n in lost])
+        self.cluster.note("loss", servers=lost, shard_sensors=shard_sensors, t0=t0, t1=now())
+
+    def replace(self, lost: list[int], wiped: bool = True) -> None:
+        for n in self.cluster.servers:
+            self.cluster.forget_folder(n)
+        for n in lost:
+            if wiped:
+                self.cluster.wipe(n)
+            self.cluster.start(n)
 
     def _shards(self, status: Json) -> list[list[int]]:
         return [
@@ -136,7 +159,7 @@ class Disasters:
                 if local:
                     meanwhile.enter_context(Bystanders(self.api, self.faults.rows, self.cluster.running()).asking())
                 self.recoveries.recover(lost)
-                self._replace(lost)
+                self.replace(lost)
                 self.health.wait_for(
                     "whole after a recovery",
                     lambda status: all(group["leader"] and group["copies"] >= 3 for group in status["groups"]),
@@ -144,26 +167,13 @@ class Disasters:
                 )
             with self.audits.writes_held():
                 self.audits.audit("before a restore")
+                self.recoveries.try_to_copy()
                 self.backups.restore(file, new_cluster=False)
         self.health.heal()
 
     def _lose(self, lost: list[int], lagging: int | None = None, shard_sensors: int = 0) -> None:
-        """Writes from `t0` on may be held by the lost servers alone."""
-        self.switches.whole_writes_only.set()
-        sleep(3)
-        t0 = now() - 1000
-        with contextlib.ExitStack() as cuts:
+        with contextlib.ExitStack() as cuts, self.losing(lost, shard_sensors):
             if lagging:
                 cuts.enter_context(self.cluster.network.cut(lagging, self.faults.others(lagging)))
                 sleep(self.random.choice([0, 3, 7, 15, 25]))
-            together(*[lambda n=n: self.cluster.signal(n, "KILL") for n in lost])
-        self.cluster.note("loss", servers=lost, shard_sensors=shard_sensors, t0=t0, t1=now())
         sleep(12)
-
-    def _replace(self, lost: list[int], wiped: bool = True) -> None:
-        for n in self.cluster.servers:
-            self.cluster.forget_folder(n)
-        for n in lost:
-            if wiped:
-                self.cluster.wipe(n)
-            self.cluster.start(n)

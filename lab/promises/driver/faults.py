@@ -16,7 +16,7 @@ from driver.health import Health
 from driver.jobs import insist, together
 from driver.network import FIELD
 from driver.recorder import now
-from events import Row
+from events import Json, Row
 
 MOST_GROUPS = 45
 
@@ -29,12 +29,12 @@ class Faults:
         self.health = Health(cluster, api)
 
     @contextlib.contextmanager
-    def fault(self, name: str, servers: Iterable[int] = (), gentle: bool = False, **more: Any) -> Iterator[None]:
-        """A gentle fault excuses no failed answer."""
+    def fault(self, name: str, servers: Iterable[int] = (), gentle: bool = False, **more: Any) -> Iterator[Json]:
+        """A gentle fault excuses no failed answer. What the caller adds to the dictionary is saved with the fault."""
         t0 = now()
         self.cluster.note("began", name=name, servers=list(servers), **more)
         try:
-            yield
+            yield more
         finally:
             self.api.save("fault", name=name, servers=list(servers), gentle=gentle, t0=t0, t1=now(), **more)
 
@@ -140,8 +140,10 @@ class Faults:
         self.cut("lose packets", n, self.others(n) + [FIELD], length_s, percent=self.random.choice([3, 10, 30]))
 
     def cut(self, name: str, n: int, peers: list[int], length_s: float, **how: Any) -> None:
-        with self.fault(name, [n], peers=peers, **how), self.network.cut(n, peers, **how):
+        with self.fault(name, [n], peers=peers, **how) as notes, self.network.cut(n, peers, **how):
+            since = now()  # `nft` takes a while, both to make a cut and to end it.
             sleep(length_s)
+            notes["in_force"] = since, now()
 
     # Other faults, and operations.
 

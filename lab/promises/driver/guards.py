@@ -3,13 +3,17 @@
 import glob
 import gzip
 import os
+import secrets
+from time import sleep
 
 import city
 from driver.api import Api
 from driver.cluster import Cluster
+from driver.jobs import insist
 from driver.recorder import now
 from events import Json
 
+WATCH = "/v1/watch?kind=bike-dock&gte=1&lat=51.5&lon=-0.12&radius=300"
 SEARCH = "/v1/search?kind=bike-dock&gte=1&mode=count"
 
 
@@ -17,6 +21,8 @@ def send_refused_requests(cluster: Cluster, api: Api) -> None:
     for n in cluster.servers:
         _ask_without_the_right(api, n)
         _send_bad_input(api, n)
+    api.operate("POST", "/v1/sensors?dry_run=true", [{"id": "s2000", **city.new_row(city.STILL[0])}])
+    _end_twin_keys(cluster, api)
 
 
 def look_for_secrets(cluster: Cluster, api: Api) -> None:
@@ -54,6 +60,24 @@ def _send_bad_input(api: Api, server: int) -> None:
         ("lat", "PUT", "/v1/sensors/s2000", {**row, "lat": 91}),
         ("gateway", "PUT", "/v1/sensors/s2000", {**row, "gateway": "none"}),
         ("reads_per_hour", "PATCH", "/v1/sensors/s2000", {"reads_per_hour": 31}),
+        ("max_age_s", "GET", WATCH + "&max_age_s=179", None),
+        ("confidence", "GET", WATCH + "&confidence=1", None),
     ]
     for name, method, path, body in requests:
         api.save("bad input", parameter=name, **api.operate(method, path, body, server=server)[0])
+
+
+def _end_twin_keys(cluster: Cluster, api: Api) -> None:
+    """Two keys share a secret. One of them is revoked, or given a new secret."""
+    quota: Json = {"queries_per_s": 100}
+    for method, body in ("DELETE", None), ("PUT", {**quota, "new_secret": True}):
+        path, secret = "/v1/keys/" + method.lower(), "hbk_" + secrets.token_urlsafe(32)
+        for twin in path, path + "-twin":
+            shared = {**quota, "proposed_secret": secret}
+            insist(lambda: api.operate("PUT", twin, shared)[1], "adding a key", 5)
+        sleep(1)
+        insist(lambda: api.http.call("GET", SEARCH, None, {"X-Api-Key": secret})[1], "using a new key", 5)
+        insist(lambda: api.operate(method, path, body)[1], "ending a key", 5)
+        sleep(1)
+        for n in cluster.servers:
+            api.save("twin key", how=method, **api.http.call("GET", SEARCH, None, {"X-Api-Key": secret}, n)[0])

@@ -16,6 +16,10 @@ GIVE_UP_S = 200
 ASKS_AFTER_S = 45
 
 
+def asks_for_plain_recovery(problems: list[Json]) -> bool:
+    return any(problem["action"].endswith("harbinger servers recover") for problem in problems)
+
+
 class Health:
     def __init__(self, cluster: Cluster, api: Api) -> None:
         self.cluster, self.api, self.servers = cluster, api, cluster.servers
@@ -47,7 +51,7 @@ class Health:
     def _recover_if_asked(self) -> bool:
         """Tells metadata that waits to go on, if `status` asks. That breaks P50, and excuses nothing."""
         problems = (self.api.status(timeout_s=3) or {}).get("problems", [])
-        if any(problem["action"].endswith("harbinger servers recover") for problem in problems):
+        if asks_for_plain_recovery(problems):
             self.cluster.note("needed an operator", problems=problems[:3])
             return self.cluster.command("servers", "recover")
         return False

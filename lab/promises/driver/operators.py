@@ -9,7 +9,7 @@ from collections.abc import Callable
 import city
 from driver.api import Api, sensor_path
 from driver.apps import NAMED
-from driver.jobs import Job
+from driver.jobs import Job, together
 from driver.switches import Switches
 from events import Json, Row
 
@@ -39,6 +39,7 @@ class Operators:
             self.api.list_registry: 0.03,
             self.change_key: 0.15,
             self.try_key: 8,
+            self.revoke_while_watched: 0.1,
             self.ask_status: 1,
             self.ask_ready: 12,
         }
@@ -131,6 +132,17 @@ class Operators:
             self.api.save(
                 "try-key", name=name, **self.api.http.call("GET", "/v1/kinds", None, {"X-Api-Key": secret})[0]
             )
+
+    def revoke_while_watched(self) -> None:
+        def revoke(name: str) -> None:
+            time.sleep(1)
+            self.api.save("key", rows={name: None}, **self.api.operate("DELETE", "/v1/keys/" + name)[0])
+
+        name = "w" + city.new_name()
+        if reply := self.api.operate("PUT", "/v1/keys/" + name, {"queries_per_s": 100})[1]:
+            time.sleep(1)
+            query = city.new_query(city.busy_spot(), 80)
+            together(lambda: self.api.watch(query, 8, reply["secret"], key_name=name), lambda: revoke(name))
 
     def ask_status(self) -> None:
         self.api.status(timeout_s=40)

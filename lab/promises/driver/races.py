@@ -2,6 +2,7 @@
 
 import random
 import time
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import city
@@ -15,6 +16,9 @@ KIND = "parking-bay"
 SENSORS = [f"x{n}" for n in range(12)]
 HELD = [sensor_path(f"held{n}") for n in range(8)] + [f"/v1/gateways/held{n}" for n in range(3)]
 PASSING = "passing"  # The name of a kind, a gateway and a sensor that come and go.
+OVERTAKEN = [f"overtaken{n}" for n in range(12)]
+AGING = "aging"  # The name of a kind, and of its one sensor.
+AGING_ROW = {"kind": AGING, "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
 SPARE_GATEWAY = "spare"
 NOWHERE = "10.213.0.100:20599"
 
@@ -29,6 +33,8 @@ class Racers(Operators):
         return {
             self.change_at_once: 2,
             self.send_late: 1,
+            self.overtake: 1,
+            self.shorten_max_age: 0.1,
             self.abandon_in_metadata: 0.3,
             self.delete_while_used: 0.08,
             self.ask_far: 0.4,
@@ -96,6 +102,51 @@ class Racers(Operators):
                 self.api.save("held", path=path, status=status, kept=kept, found=found, t0=t0, t1=now())
 
         self._alone(random.choice(HELD), race)
+
+    def overtake(self) -> None:
+        """A write is sent half a second after another, which a fault may still hold up. It may change nothing."""
+
+        def race(id: str) -> None:
+            path, sent = sensor_path(id), {}
+            base, earlier, other = (new_row(name=city.new_name()) for _ in range(3))
+            later = random.choice([base, other])
+
+            def send(row: Row, after_s: float) -> None:
+                time.sleep(after_s)
+                sent[row["name"]] = self.api.operate("PUT", path, row, timeout_s=40)[0]
+
+            if self.api.operate("PUT", path, base)[1]:
+                time.sleep(random.uniform(0, 4))  # For a fault to begin.
+                together(lambda: send(earlier, 0), lambda: send(later, 0.5))
+                first, second = sent[earlier["name"]], sent[later["name"]]
+                if second["status"] == 200 and (found := self.api.operate("GET", path)[1]):
+                    names = {"kept": later["name"], "found": found["name"]}
+                    self.api.save("overtaken", first=first, second=second, **names, t0=first["t0"], t1=now())
+
+        self._alone(random.choice(OVERTAKEN), race)
+
+    def shorten_max_age(self) -> None:
+        """A kind's `max_age_s` falls below the age of a reading. As soon as that is acknowledged, apps search."""
+
+        def labels() -> list[str]:
+            path = f"/v1/search?kind={AGING}&gte=0&wait_ms=0"
+            answer = self.api.http.call("GET", path, None, {"X-Api-Key": self.api.keys[0]})[1]
+            return [row["label"] for row in answer["candidates"]] if answer and answer["complete"] else []
+
+        def race(_: str) -> None:
+            t0, kind, after = now(), "/v1/kinds/" + AGING, list[str]()
+            taken_at = (datetime.now(UTC) - timedelta(seconds=1000)).isoformat(timespec="seconds")
+            if (
+                self.api.operate("PUT", kind, {**city.DOCK_B, "max_age_s": 5000})[1]
+                and self.api.operate("PUT", sensor_path(AGING), AGING_ROW)[1]
+                and self.api.operate("POST", "/v1/readings", [{"id": AGING, "value": 9, "taken_at": taken_at}])[1]
+                and labels() == ["predicted-match"]
+                and self.api.operate("PATCH", kind, {"max_age_s": 500})[1]
+            ):
+                together(*[lambda: after.extend(labels())] * 5)
+                self.api.save("shortened", labels=after, t0=t0, t1=now())
+
+        self._alone(AGING, race)
 
     def abandon_in_metadata(self) -> None:
         """Hangs up on a change to the metadata, and then asks again for the state before it."""

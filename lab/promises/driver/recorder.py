@@ -7,6 +7,8 @@ import threading
 import time
 from typing import IO, Any
 
+from events import READS
+
 ROTATE_S = 45
 
 
@@ -27,7 +29,7 @@ class Recorder:
     def save(self, op: str, **event: Any) -> None:
         line = json.dumps({"op": op, **event}, separators=(",", ":")) + "\n"
         with self._lock:
-            if op in ("search", "lookup"):
+            if op in READS:
                 self._current_reads().write(line)
             else:
                 self._events.write(line)

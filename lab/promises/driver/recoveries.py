@@ -1,5 +1,6 @@
 """The operator's part in a forced recovery."""
 
+import os
 import re
 import secrets
 
@@ -30,11 +31,26 @@ class Recoveries:
             "led after a recovery", lambda status: all(group["leader"] for group in status["groups"]), 60
         )
 
+    def recover_needlessly(self) -> None:
+        """Runs the command without `--lost` on a healthy cluster."""
+        before, _ = self.api.operate("GET", "/v1/settings")
+        done = self.cluster.command("servers", "recover")
+        after, _ = self.api.operate("GET", "/v1/settings")
+        self.api.save("needless recovery", done=done, generation_before=before.get("generation"), **after)
+
     def abandon_missing(self, after: str) -> None:
         """Sensors that are known to be lost keep answers incomplete until the operator gives them up."""
         if insist(lambda: self.api.operate("GET", "/v1/restores/basis")[1], "asking what is missing")["incomplete"]:
             self.cluster.note("missing", after=after, problems=insist(self.api.status, "the status")["problems"])
+            self.try_to_copy()
             insist(lambda: self.cluster.command("restore", "--abandon"), "abandoning what is missing", 10)
+
+    def try_to_copy(self) -> None:
+        """Call it while sensors are missing."""
+        for *words, file in ("backup", "refused.jsonl.gz"), ("export", "--out", "refused.jsonl"):
+            done = self.cluster.command(*words, file)
+            saved = os.path.exists(f"{self.cluster.folder}/{file}")
+            self.api.save("copy with a hole", command=words[0], done=done, saved=saved, t0=now())
 
     def _run_recovery(self, names: str, stopped: bool) -> bool:
         """A recovery of the metadata replaces the token, and the old one must then be refused."""
@@ -46,5 +62,5 @@ class Recoveries:
             for n in self.cluster.running():
                 request = "PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])
                 exchange, _ = self.api.http.call(*request, {"Authorization": "Bearer " + old}, server=n)
-                self.api.save("closed", request=request[:2], **exchange)
+                self.api.save("closed", replaced_token=True, request=request[:2], **exchange)
         return done

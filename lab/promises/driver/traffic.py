@@ -15,6 +15,7 @@ from driver.jobs import Job
 from driver.operators import Operators
 from driver.recorder import Recorder
 from driver.switches import Switches
+from driver.transport import Http
 from events import Row
 
 MOST_THREADS = 250
@@ -34,7 +35,7 @@ def _run(
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     random.seed(f"{seed} {name}")
     recorder = Recorder(folder, name)
-    rates = group(Api(recorder, servers, token, keys), switches, rows).rates()
+    rates = group(Api(recorder, Http(servers, switches), token, keys), switches, rows).rates()
 
     def guarded(job: Job) -> None:
         try:

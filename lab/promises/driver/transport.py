@@ -5,6 +5,7 @@ milliseconds. Status -1 means that no connection was made, and 0 that the client
 """
 
 import collections
+import contextlib
 import gzip
 import http.client
 import json
@@ -16,22 +17,24 @@ from typing import Any
 
 from driver.network import HTTP_PORT, address
 from driver.recorder import now
+from driver.switches import Switches
 from events import Exchange, Json
 
+LONGEST_SILENCE_S = 15
 MOST_UNDER_WAY = 25  # For each server, so that one which is paused does not soak up all the load.
 
 
 class Http:
     """Any thread may use it."""
 
-    def __init__(self, servers: list[int]) -> None:
-        self.servers, self._lock = servers, threading.Lock()
+    def __init__(self, servers: list[int], switches: Switches) -> None:
+        self.servers, self._shunned, self._lock = servers, switches.shunned, threading.Lock()
         self._idle: dict[int, list[tuple[http.client.HTTPConnection, float]]] = collections.defaultdict(list)
         self._under_way: collections.Counter[int] = collections.Counter()
 
-    def any_server(self, but: int | None = None) -> int:
-        others = [n for n in self.servers if n != but]
-        return random.choice([n for n in others if self._under_way[n] < MOST_UNDER_WAY] or others)
+    def any_server(self) -> int:
+        wanted = [n for n in self.servers if not self._shunned[n]]
+        return random.choice([n for n in wanted if self._under_way[n] < MOST_UNDER_WAY] or wanted)
 
     def call(
         self,
@@ -54,6 +57,24 @@ class Http:
         finally:
             self._count(server, -1)
 
+    def listen(self, path: str, headers: dict[str, str], length_s: float) -> tuple[Exchange, list[Json]]:
+        """Reads server-sent events for this long. Each gets its name in `event`, and its time of arrival in `at`."""
+        server, events, name = self.any_server(), [], ""
+        exchange: Exchange = {"server": server, "t0": now(), "status": -1}
+        connection = http.client.HTTPConnection(address(server), HTTP_PORT, timeout=LONGEST_SILENCE_S)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path, headers=headers)
+            exchange["status"] = 0
+            reply = connection.getresponse()
+            exchange["status"] = reply.status
+            while now() < exchange["t0"] + length_s * 1000 and (line := reply.readline()).endswith(b"\n"):
+                field, _, value = line.decode().strip().partition(": ")
+                if field == "event":
+                    name = value
+                elif field == "data":
+                    events.append({"event": name, "at": now(), **json.loads(value)})
+        return {**exchange, "t1": now()}, events
+
     def _exchange(self, server: int, timeout_s: float, *request: Any) -> tuple[Exchange, Any]:
         exchange: Exchange = {"server": server, "t0": now(), "status": -1}
         connection = None
@@ -67,7 +88,7 @@ class Http:
             if connection:
                 connection.close()
             return {**exchange, "t1": now(), "error": repr(error)}, None
-        exchange.update(t1=now(), status=reply.status)
+        exchange.update(t1=now(), status=reply.status, generation=reply.getheader("Harbinger-Generation"))
         if not reply.will_close:
             with self._lock:
                 self._idle[server].append((connection, time.time()))

@@ -1,4 +1,4 @@
 """For each check, a change to a true record that must make it fail. doctor.py applies them."""
 
 # Importing a module adds its lies to the catalog.
-from lies import answers, contacts, operations, races, readings, registry, service  # noqa: F401
+from lies import answers, contacts, layers, operations, races, readings, recoveries, registry, service, watches

@@ -219,3 +219,9 @@ def complete_during_restore(patient: Patient) -> None:
     page = patient.row(lambda row: True)[1]
     page.update(t0=t0 + 10, t1=t0 + 20)
     page["answer"]["counts"]["in_scope"] = 0
+
+
+@lie("P83", "counted matches have readings that last for counted_for_ms")
+def count_for_too_long(patient: Patient) -> None:
+    event = patient.event("search", lambda event: "counted_for_ms" in (event["pages"][0]["answer"] or ()))
+    event["pages"][0]["answer"]["counted_for_ms"] = 20_000

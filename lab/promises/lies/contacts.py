@@ -44,13 +44,13 @@ def read_after_restore(patient: Patient) -> None:
 
 
 @lie("P61", "a new cluster reads no sensor until the old one is said to be stopped")
-def read_before_the_word(patient: Patient) -> None:
-    patient.add_contacts(city.HOT[1], [first(patient.history.of("word withheld"))["t1"] - 10])
+def read_before_the_confirmation(patient: Patient) -> None:
+    patient.add_contacts(city.HOT[1], [first(patient.history.of("confirmation withheld"))["t1"] - 10])
 
 
 @lie("P61", "it reads again once that is said")
-def no_read_after_the_word(patient: Patient) -> None:
-    said = first(patient.history.of("word withheld"))["t1"]
+def no_read_after_the_confirmation(patient: Patient) -> None:
+    said = first(patient.history.of("confirmation withheld"))["t1"]
     patient.contacts = [contact for contact in patient.contacts if contact.time < said]
 
 

@@ -72,6 +72,16 @@ simple(
     status=401,
 )
 simple("P70", "apps, strangers and wrong secrets are refused", "closed", {"status": 200})
+simple("P82", "a replaced token saves nothing, on any server", "closed", {"status": 200}, replaced_token=True)
+simple("P87", "ending a key ends another with its secret", "twin key", {"status": 200})
+simple(
+    "P88",
+    "no split or new kind puts a group on one server",
+    "status",
+    {"reply": {"health": "degraded", "groups": [{"members": ["s1"]}], "silent_gateways": []}},
+    calm,
+    status=200,
+)
 simple("P71", "no log, data file or backup holds a secret", "file", {"secrets": 1})
 for what in "names a server that answers", "leaves out a silent server":
     simple("P61", "a recovery is refused if it " + what, "wrong recovery", {"status": 200}, what=what)
@@ -84,7 +94,7 @@ def give_up(patient: Patient) -> None:
     patient.events.append({"op": "gave up", "t0": FAR})
 
 
-@lie("P50", "the map goes on with no word from the operator")
+@lie("P50", "the metadata goes on without the operator")
 def ask_operator(patient: Patient) -> None:
     if patient.history.of("needed an operator"):
         raise NoMaterial

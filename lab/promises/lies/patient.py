@@ -7,7 +7,7 @@ from typing import Any
 import city
 from checks.history import History
 from checks.record import Contact
-from events import Event, Page, Query, Row
+from events import READS, Event, Page, Query, Row
 
 
 class NoMaterial(Exception):
@@ -23,7 +23,7 @@ class Patient:
         self.true_reads: list[Event] = []
 
     def event(self, op: str, fits: Callable[[Event], object] = lambda event: True, **having: Any) -> Event:
-        is_read = op in ("search", "lookup")
+        is_read = op in READS
         for i, event in enumerate(self._sample if is_read else self.events):
             if event["op"] == op and all(event.get(key) == value for key, value in having.items()) and fits(event):
                 picked = copy.deepcopy(event)

@@ -1,6 +1,6 @@
 """Lies about races."""
 
-from checks.races import is_judged
+from checks.races import arrived_first, is_judged
 from events import Event
 from lies.catalog import simple
 from lies.patient import Patient
@@ -17,3 +17,11 @@ simple("P43", "a gateway, kind or setting is as last acknowledged", "map", {"fou
 simple("P4", "no sensor outlives its kind or gateway, or goes with it", "deletion", {"found": [200, 404]}, judged)
 simple("P46", "an export has each sensor that stayed, once and as it was", "export", {"listed": []})
 simple("P49", "an export imports back, and changes nothing", "import", {"changed": ["s1"]})
+simple("P80", "every search goes by a change to a kind at once", "shortened", {"labels": ["predicted-match"]}, judged)
+simple(
+    "P79",
+    "a write is not undone by one that arrived before it",
+    "overtaken",
+    {"found": ""},
+    lambda patient, e: judged(patient, e) and arrived_first(patient.history, e),
+)

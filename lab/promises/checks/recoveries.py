@@ -1,0 +1,63 @@
+"""Checks the operator's recoveries, and the fence between the generations of a cluster."""
+
+import itertools
+from collections.abc import Collection
+
+from checks.history import History
+from checks.verdict import Verdict
+from events import Exchange
+
+
+def check(history: History, verdict: Verdict) -> None:
+    check_commands(history, verdict)
+    check_generations(history, verdict)
+
+
+def check_commands(history: History, verdict: Verdict) -> None:
+    for event in history.of("wrong recovery"):
+        verdict.expect("P61", "a recovery is refused if it " + event["what"], event["status"] > 200, event)
+    for event in history.of("recovered"):
+        verdict.expect("P61", "a recovery succeeds at the first try", event["tries"] == 1, event)
+    for event in history.of("needless recovery"):
+        same = event["done"] and event["status"] == 200 and event["generation"] == event["generation_before"]
+        verdict.expect("P81", "a plain recovery of a healthy cluster forces nothing", same, event)
+    for event in history.of("set aside"):
+        verdict.expect("P84", "a lost server that returns sets its data aside", event["files"], event)
+    for event in history.of("copy with a hole"):
+        refused = not event["done"] and not event["saved"]
+        verdict.expect("P85", "backup and export are refused while sensors are missing", refused, event)
+
+
+def check_generations(history: History, verdict: Verdict) -> None:
+    calm = [e for e in history.of("status", status=200) if history.is_calm(e["t0"], e["t1"])]
+    for before, after in itertools.pairwise(calm):
+        if any(before["t0"] < e["t0"] < after["t0"] for e in history.of("new cluster")):
+            continue
+        if history.was_lost(before["t0"], after["t0"]):
+            verdict.expect(
+                "P94", "a forced recovery raises the generation", _is_older(before, after), *_seen(before, after)
+            )
+        else:
+            same = before["generation"] and before["generation"] == after["generation"]
+            verdict.expect("P94", "nothing else changes the generation", same, *_seen(before, after))
+    for old in history.of("old answer"):
+        verdict.expect("P95", "gateways read nothing for the old cluster", not old["counts"]["verified_match"], old)
+        for new in [e for e in calm if e["t0"] > old["t1"]][:1]:
+            verdict.expect("P94", "the old cluster states a lower generation", _is_older(old, new), *_seen(old, new))
+
+
+def check_source(history: History, verdict: Verdict, ids: Collection[str], t0: float, t1: float) -> None:
+    """The Java client says that these were all the sensors at a spot. Only the new cluster has a marker there."""
+    for spell in history.of("two clusters"):
+        if spell["t0"] <= t0 and t1 <= spell["t1"]:
+            marked = set(ids) & set(spell["markers"])
+            verdict.expect("P95", "the Java client takes nothing from the old cluster", marked, t0, t1)
+
+
+def _is_older(one: Exchange, other: Exchange) -> bool:
+    (cluster, number), (other_cluster, other_number) = (e["generation"].split(".") for e in (one, other))
+    return cluster == other_cluster and int(number) < int(other_number)
+
+
+def _seen(*exchanges: Exchange) -> list[object]:
+    return [(e["t0"], e["server"], e["generation"]) for e in exchanges]
