@@ -112,7 +112,7 @@ final class DemandEstimator {
             if (standsFor == 1 || random.nextInt(standsFor) == 0) {
                 Scope scope = SCOPE.get();
                 int searched = find(sample, query, scope, nowMillis);
-                estimator(sample, query, scope, standsFor, leading, nowMillis);
+                addDemand(sample, query, scope, standsFor, leading, nowMillis);
                 visits += Math.max(searched, Sampler.visits(scope));
             }
             if (leading && studied.size() < MOST_WAITING) {
@@ -172,7 +172,7 @@ final class DemandEstimator {
         return visits;
     }
 
-    private void estimator(Sample sample, Query query, Scope scope, int standsFor, boolean leading, long nowMillis) {
+    private void addDemand(Sample sample, Query query, Scope scope, int standsFor, boolean leading, long nowMillis) {
         Part part = PARTS[sample.getPart()];
         boolean patient = sample.getMayWait() && Waiting.isWorthwhile(query, scope, part, prices);
         byte range = demand.name(query.range());

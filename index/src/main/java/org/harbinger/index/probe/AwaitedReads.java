@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A busy gateway soon has room again, so reads refused for that are offered again from here. Sending the query back
  * would cost a round trip, a confirmation and a search for each try, and at a busy place those are most of the work.
  */
-final class AwaitedReads {
+public final class AwaitedReads {
+    /** A busy gateway soon has room again, and a shard soon has a leader again. */
+    public static final long BUSY_PAUSE_NANOS = 100_000_000;
+
     /** After this the query searches again, since it wants other sensors as its time runs out. */
     private static final long MOST_HELD_MILLIS = 350;
 
@@ -48,6 +51,11 @@ final class AwaitedReads {
         this.slots = new int[ask.getReadsCount()];
     }
 
+    /** Whether a query with this much time left should try a busy gateway again, after {@link #BUSY_PAUSE_NANOS}. */
+    public static boolean mayTryAgain(long leftMillis) {
+        return leftMillis * 1_000_000 > 2 * BUSY_PAUSE_NANOS;
+    }
+
     CompletableFuture<ReadsReply> start() {
         turn(false);
         return reply;
@@ -59,8 +67,8 @@ final class AwaitedReads {
         long leftMillis = Math.max(ask.getLeftMs(), ask.getWaitMs()) - heldMillis;
         if (!awaited.isEmpty()) {
             pipeline.await(awaited, Math.clamp(leftMillis, 0, ask.getWaitMs()), this::answer);
-        } else if (busy && !readMeanwhile && heldMillis < MOST_HELD_MILLIS && Prober.mayTryAgain(leftMillis)) {
-            loop.schedule(Prober.BUSY_PAUSE_NANOS, () -> turn(true));
+        } else if (busy && !readMeanwhile && heldMillis < MOST_HELD_MILLIS && mayTryAgain(leftMillis)) {
+            loop.schedule(BUSY_PAUSE_NANOS, () -> turn(true));
         } else {
             answer();
         }

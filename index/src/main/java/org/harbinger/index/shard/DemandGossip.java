@@ -13,17 +13,21 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.DemandNews;
+import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the planners of a shard's replicas in step. Each follower tells the leader what it has been asked, and the leader
  * sends its soft state back. Either message may be lost.
  */
 final class DemandGossip {
+    private final Clock clock;
     private final Rpc rpc;
     private final Supplier<Topology> topology;
     private final ShardLeader.Factory leaders;
 
-    DemandGossip(Rpc rpc, Replicas replicas, Supplier<Topology> topology, ShardLeader.Factory leaders) {
+    DemandGossip(Clock clock, Rpc rpc, Replicas replicas, Supplier<Topology> topology, ShardLeader.Factory leaders) {
+        this.clock = clock;
         this.rpc = rpc;
         this.topology = topology;
         this.leaders = leaders;
@@ -31,10 +35,21 @@ final class DemandGossip {
             DemandNews news = Futures.parse(DemandNews.parser(), message);
             Group group = replicas.local(news.getGroup());
             if (group != null && group.machine() instanceof ShardMachine machine) {
-                leaders.betweenBatches(group).execute(() -> machine.hear(news));
+                leaders.betweenBatches(group).execute(() -> hear(news, machine.contents(), group.isLeading()));
             }
             return CompletableFuture.completedFuture(ByteString.EMPTY);
         });
+    }
+
+    private void hear(DemandNews news, @Nullable Contents contents, boolean leading) {
+        if (contents == null || news.getAdvice() == leading) {
+            return;
+        }
+        if (leading) {
+            contents.planner().mergeDemand(news.getBody().toByteArray());
+        } else {
+            contents.planner().takeSoftState(news.getBody().toByteArray(), clock.wallMillis());
+        }
     }
 
     void share(Group group, boolean leading, Planner planner) {

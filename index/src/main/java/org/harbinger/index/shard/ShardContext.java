@@ -57,7 +57,7 @@ public final class ShardContext {
         this.contacts = contacts;
         this.shortOfHeap = shortOfHeap;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
-        this.demand = new DemandGossip(rpc, replicas, topology, leaders);
+        this.demand = new DemandGossip(clock, rpc, replicas, topology, leaders);
     }
 
     Host host() {

@@ -1,0 +1,69 @@
+package org.harbinger.index.shard;
+
+import java.util.List;
+import org.harbinger.api.Kind;
+import org.harbinger.cluster.Group;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.KindSpec;
+import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.Open;
+import org.harbinger.runtime.Clock;
+
+/**
+ * Keeps a replica in step with what no command tells it: the cluster metadata, the other replicas' demand, the neighbouring
+ * shards, and the passing of time. Only the group's loop may use it.
+ */
+final class ShardUpkeep {
+    private final Group group;
+    private final ShardContext context;
+    private final Clock clock;
+
+    ShardUpkeep(Group group, ShardContext context) {
+        this.group = group;
+        this.context = context;
+        this.clock = context.clock();
+    }
+
+    /** A shard of a deleted kind lingers for a few seconds, while another kind may take its name. */
+    boolean isDeleted(Topology metadata, ShardState state) {
+        return metadata.kind(state.kindSpec.getName()) == null
+                || (metadata.group(group.id()) == null && metadata.hasKnownGroup(group.id()));
+    }
+
+    /** Call it about once a second, unless the shard {@link #isDeleted}. */
+    void run(ShardState state, Topology metadata, boolean leading) {
+        state.contents.movers().forgetOld(clock.monotonicNanos());
+        state.contents.search().evidence().setMaxAgeSeconds(metadata.maxAgeSeconds(state.kindSpec.getName()));
+        context.demand().share(group, leading, state.contents.planner());
+        context.alerts().tell(group, state.contents.forecaster().alerts());
+        if (leading) {
+            followKind(state, metadata);
+            showDuePushes(state);
+        }
+    }
+
+    private void showDuePushes(ShardState state) {
+        List<String> due = Pushes.due(state, clock.wallMillis());
+        if (!due.isEmpty()) {
+            Observe.Builder observe = Observe.newBuilder().addAllDue(due);
+            var _ = group.propose(
+                    Command.newBuilder().setObserve(observe).build().toByteString());
+        }
+    }
+
+    /** Brings a change of the kind's range or fault codes from the metadata into the log. */
+    private void followKind(ShardState state, Topology metadata) {
+        Kind kind = metadata.kind(state.kindSpec.getName());
+        if (kind == null
+                || (state.kindSpec.getJudgesModels()
+                        && kind.withMaxAgeSeconds(null).equals(state.contents.kind()))) {
+            return;
+        }
+        KindSpec spec = KindSpecs.of(kind, metadata.version());
+        if (KindSpecs.replaces(spec, state.kindSpec)) {
+            Open.Builder open = Open.newBuilder().setKind(spec);
+            var _ = group.propose(Command.newBuilder().setOpen(open).build().toByteString());
+        }
+    }
+}
