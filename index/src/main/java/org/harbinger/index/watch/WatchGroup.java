@@ -46,6 +46,7 @@ final class WatchGroup {
     private static final int MOST_JOINING_AT_ONCE = 16;
 
     private static final int MOST_SHARED_ROWS = 4 * Query.MAX_LIMIT;
+    private static final long USUAL_SNAPSHOT_BYTES = 256 << 10;
 
     private final WatchLane lane;
     private final GroupKey key;
@@ -96,6 +97,14 @@ final class WatchGroup {
     }
 
     void join(Watch watch) {
+        // When thousands start at once, their snapshots fill the app's share of memory. The rest are then refused
+        // before any
+        // work is done for them, and while there is still room for the app's searches.
+        if (!memory.add(USUAL_SNAPSHOT_BYTES)) {
+            lane.end(watch, Refusal.overloaded());
+            return;
+        }
+        memory.force(-USUAL_SNAPSHOT_BYTES);
         waiting.add(watch);
         if (!searching) {
             search();
@@ -227,11 +236,7 @@ final class WatchGroup {
         for (Watch watch : joining) {
             WatchEvent.Snapshot snapshot = watch.snapshot(whole, key.isSquare());
             Refusal refusal = WatchLimits.refusalOf(watch.query(), watch.sensors(), whole.kindMaxAgeSeconds());
-            // Counting the snapshot here too refuses a crowd of new watches before their snapshots crowd out the app's
-            // searches.
-            if (refusal == null
-                    && hasRoom
-                    && memory.add(watch.heapBytes() + snapshot.answer().rows().heapBytes())) {
+            if (refusal == null && hasRoom && memory.add(watch.heapBytes())) {
                 members.add(watch);
                 lane.send(watch, snapshot);
             } else {

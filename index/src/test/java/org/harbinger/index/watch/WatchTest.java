@@ -25,6 +25,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.index.TestCluster;
+import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Cancellable;
 import org.junit.jupiter.api.Test;
 
@@ -248,6 +249,22 @@ class WatchTest {
         cluster.runSeconds(1);
 
         assertThat(cluster.node().watchGroups()).isZero();
+    }
+
+    @Test
+    void anAppThatIsShortOfMemoryIsRefusedNewWatchesAndKeepsThoseItHas() {
+        TestCluster cluster = new TestCluster(8, 1);
+        List<Sensor> sensors = registerPushing(cluster, 40);
+        View begun = new View(cluster, "s0", WEST);
+        ByteBudget.Charge others =
+                cluster.node().queueOf(cluster.queryLoop("s0")).budget().open("app", ByteBudget.Share.STANDING);
+        others.force(others.mostBytes());
+
+        assertThat(new View(cluster, "s0", WEST).ended.code()).isEqualTo(Refusal.Code.OVER_QUOTA);
+
+        push(cluster, sensors, 0);
+        cluster.runSeconds(1);
+        assertAgreesWithSearch(cluster, begun, WEST);
     }
 
     @Test
