@@ -43,7 +43,15 @@ final class BoundingBoxes {
             parts.subList(from, Math.min(parts.size(), from + partsInBox)).forEach(box::expandToInclude);
             boxes.add(grown(box, area.bufferMeters() + Cells.MARGIN_METERS));
         }
-        return boxes.size() == 1 ? boxes.getFirst() : new S2RegionUnion(boxes);
+        return boxes.size() == 1 ? boxes.getFirst() : unionToShare(boxes);
+    }
+
+    /** A union works out its bounds when first asked, and other threads would meanwhile get empty or partial ones. So we ask first. */
+    private static S2Region unionToShare(List<S2Region> boxes) {
+        S2Region union = new S2RegionUnion(boxes);
+        var _ = union.getCapBound();
+        var _ = union.getRectBound();
+        return union;
     }
 
     private static List<Envelope> shells(PolygonArea area) {
