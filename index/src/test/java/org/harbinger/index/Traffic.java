@@ -81,7 +81,9 @@ public final class Traffic {
     /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
     public boolean mayHaveAdded;
 
-    /** Lost servers may serve as the old cluster. As in our clients, this alone keeps their replies from counting. */
+    /** Servers that were lost and have booted again, and so may serve as the old cluster. */
+    public final Set<String> returned = new HashSet<>();
+
     private final GenerationFence fence = new GenerationFence();
 
     private final TestCluster cluster;
@@ -209,7 +211,7 @@ public final class Traffic {
         List<Set<Optional<Sensor>>> states =
                 known.stream().map(one -> Set.copyOf(one.allowed)).toList();
         cluster.startSearch(server, query).thenAccept(answer -> {
-            if (!fence.admits(generation)) {
+            if (!counts(server, generation)) {
                 return;
             }
             checkNumbers(answer.rows(), seqs);
@@ -219,6 +221,11 @@ public final class Traffic {
                 }
             }
         });
+    }
+
+    /** As in our clients, only its generation tells the old cluster's reply. Every reply of any other server is judged. */
+    private boolean counts(String server, ClusterGeneration generation) {
+        return fence.admits(generation) || !returned.contains(server);
     }
 
     private void checkNumbers(Rows rows, List<Long> before) {
@@ -259,18 +266,19 @@ public final class Traffic {
         if (next.isEmpty()) {
             one.allow(one.restorable);
         }
-        IndexNode node = cluster.node(anyServer());
+        String server = anyServer();
+        IndexNode node = cluster.node(server);
         ClusterGeneration generation = node.topology().generation();
         CompletableFuture<Void> saved = next.isEmpty()
                 ? node.registry().delete(one.id).thenAccept(_ -> {})
                 : node.registry().put(next.get()).thenAccept(done -> {
-                    if (fence.admits(generation)) {
+                    if (counts(server, generation)) {
                         noteVersion(one, done.version());
                     }
                 });
         Optional<Sensor> restorable = one.restorable;
         saved.thenRun(() -> {
-            if (!fence.admits(generation)) {
+            if (!counts(server, generation)) {
                 return;
             }
             one.busyUntilNanos = 0;

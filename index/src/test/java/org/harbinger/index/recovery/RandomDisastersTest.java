@@ -419,6 +419,7 @@ class RandomDisastersTest {
             wipe(server);
         }
         lost.remove(server);
+        traffic.returned.add(server);
         start(server);
     }
 
