@@ -84,6 +84,8 @@ def check_refusals(history: History, verdict: Verdict) -> None:
                 )
             if op == "write" and history.is_calm(e["t0"], e["t1"]) and e["status"] != 0:
                 verdict.expect("P43", "a write succeeds outside faults", e["status"] == 200, where(e))
+    for e in history.of("log"):
+        verdict.expect("P48", "no request makes a planner or a calibration fail", not e["failures"], e)
     for e in history.of("bad input"):
         named = (
             e["status"] == 400 and "problem+json" in e["content_type"] and e["error"].get("parameter") == e["parameter"]

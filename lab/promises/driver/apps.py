@@ -7,7 +7,7 @@ import city
 import shapes
 from city import Place
 from driver.api import Api
-from driver.jobs import Job
+from driver.jobs import Job, together
 from events import Query
 
 NAMED = "id,label,reason,probability,age_s,lat,lon,distance_m,reading,name,attributes"
@@ -27,6 +27,7 @@ class Apps:
             self.verify: 8,
             self.browse: 22,
             self.search_shape: 4,
+            self.search_one_shape_at_once: 0.3,
             self.look_ahead: 2,
             self.page: 1.2,
             self.page_slowly: 0.03,
@@ -81,6 +82,12 @@ class Apps:
         radius_m, more = random.choice(extras)
         query = city.new_query(random.choice([city.busy_spot(), city.anywhere()]), radius_m, **more)
         self.api.search(shapes.draw(query), rest_s=random.choice([0, 0.3]))
+
+    def search_one_shape_at_once(self) -> None:
+        """A server's threads share what they work out for a new shape."""
+        query = shapes.draw(city.new_query(city.anywhere(), 600, wait_ms=0))
+        server = self.api.http.any_server()
+        together(*[lambda: self.api.search(query, server)] * 4)
 
     def look_ahead(self) -> None:
         lead_s = random.choice([0, 20, 720, 3590])

@@ -1,4 +1,4 @@
-"""Requests that must be refused, and secrets that must not be stored."""
+"""Requests that must be refused, and what must not be in any file."""
 
 import glob
 import gzip
@@ -32,6 +32,15 @@ def look_for_secrets(cluster: Cluster, api: Api) -> None:
             with gzip.open(name) if name.endswith(".gz") else open(name, "rb") as file:
                 data = file.read()
             api.save("file", name=name, secrets=sum(secret in data for secret in known), t0=now())
+
+
+def look_for_failures(cluster: Cluster, api: Api) -> None:
+    """A server carries on when its planner throws, so no client would notice."""
+    for n in cluster.servers:
+        with open(f"{cluster.folder}/s{n}.log") as log:
+            api.save(
+                "log", server=n, failures=[line for line in log if "failed, and is learnt again" in line], t0=now()
+            )
 
 
 def _ask_without_the_right(api: Api, server: int) -> None:

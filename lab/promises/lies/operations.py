@@ -19,6 +19,7 @@ simple(
 simple("P47", "429 and 503 carry Retry-After", "write", REFUSED, status=200)
 simple("P48", "no other request gets a 500", "write", {"status": 500}, status=200)
 simple("P48", "bad input is refused by name", "bad input", {"error": {}})
+simple("P48", "no request makes a planner or a calibration fail", "log", {"failures": ["planner"]})
 simple("P50", "healthy within 90 s of the last fault", "heal", {"t0": 0}, healed=True)
 simple(
     "P55",
