@@ -39,6 +39,7 @@ record Outlook(
 
     private static final float MOST_PART = 0.8f;
 
+    private static final float LEAST_RAMPING_SHARE = 0.8f;
     private static final float LEAST_TEST_SECONDS = 0.02f;
     private static final float MOST_TEST_SECONDS = 5;
 
@@ -172,6 +173,16 @@ record Outlook(
                             : 0;
         }
         return changing > 0.05f;
+    }
+
+    /** Whether readings have confirmed that nearly all of the district is on a slope. */
+    boolean isRamping() {
+        float share = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            boolean confirmed = hypothesis.isSloping() && hypothesis.confirmations() >= ShiftResponse.CONFIRMATIONS;
+            share += confirmed ? hypothesis.weight * hypothesis.share() : 0;
+        }
+        return share > LEAST_RAMPING_SHARE;
     }
 
     /**

@@ -28,9 +28,6 @@ record Lookahead(ShardSearch search) {
      * stated one, and the news fades by as much again before the time comes.
      */
     float curableShare(Query query, int slot, float stated, long nowMillis) {
-        if (query.later() == null) {
-            return 1;
-        }
         float ratio = ratio(Stakes.risk(search.probability(slot, query.range(), nowMillis)), Stakes.risk(stated));
         return ratio * ratio;
     }
