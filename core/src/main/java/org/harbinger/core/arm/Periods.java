@@ -14,7 +14,7 @@ import org.harbinger.core.table.SensorTable;
 final class Periods {
     private static final double CAPACITY_SHARE = 0.1;
     /** For the leaps of all at once. A storm takes only some across an edge, which leaves room for the other kinds' shards. */
-    private static final double LEAP_CAPACITY_SHARE = 0.5;
+    private static final double LEAP_CAPACITY_SHARE = 1.0 / 3;
 
     private static final long SURVEY_MILLIS = 60_000;
     /** Demand changes while an arm lasts, so no sensor strays far from the average. */
