@@ -97,7 +97,7 @@ With shards of 2,500, on the fast cut and seed 22, once each:
 | Alerts | 3,598 | 0.048, 0.036, 0.005, 0.015 | 0.011, 0.032, 0.030, 0.002 |
 
 So where apps ask, alerts gain little: a district is read every few seconds anyway. We kept them for the kind that nobody is asking about, which the test on a cluster shows being read, but **we have not measured that gain**. In `storm-uneven`, which never reaches
-the bays, alerts cost the bays 15% more contacts over the run. The other kinds met the storm's calibration and slices there, at 2,316 above the twin. If a quiet city shows no gain either, alerts should go.
+the bays, alerts cost the bays 15% more contacts over the run. The other kinds met the storm's calibration and slices there, at 2,316 above the twin. If a quiet city shows no gain either, alerts should go. ([It showed one.](storm-second-pass.md#alerts-between-shards))
 
 ## The whole storm
 

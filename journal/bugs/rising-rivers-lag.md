@@ -1,6 +1,6 @@
 # While rivers rise, unsure chances are too low
 
-**How it showed.** After [the storm budget](../storm-budget.md), rivers failed `calibration` in `storm-fifth`, at 0.049 where 0.03 is allowed. The error is now about half of that on the seeds below, but the bug is **open**.
+**How it showed.** After [the storm budget](../storm-budget.md), rivers failed `calibration` in `storm-fifth`, at 0.049 where 0.03 is allowed. A first look halved the error, and [a second](#the-second-look) brought the benchmark's storm inside the gate. The first two minutes of a rise still lag a little.
 
 **How we looked.** We ran that storm's 20,000 gauges in [the rig](../other-cities.md#how-we-measured), with a quarter of the clients scored, and printed each unsure forecast beside the truth. Any change of the code moves one run by about 0.015.
 
@@ -33,7 +33,19 @@ Our earlier guess, that a gauge read just before its rise is taken for a bystand
 Seed 23 went from 0.053 to 0.024. Contacts moved by 2% at most. The last row's limits came from two tests: the wider deviations were too noisy, and the weights and the prior made the risk of lone spikes too low.
 With the row "Both", air in a storm went from 0.017 to 0.010, and docks from 0.021 to 0.035. So the calibrator's changes are for continuous kinds only.
 
-**What is left.** A replay of the whole product on an unseen seed, 4101, gave 0.040, and 0.049 with the row "Both". We did not run the old code on that seed.
+**What was left.** A replay of the whole product on an unseen seed, 4101, gave 0.040, and 0.049 with the row "Both". We did not run the old code on that seed.
 As the storm leaves, the rig gives 0.029 to 0.040. The lab's gauges fall exactly as they rose, and the model keeps a doubt of 4% about that. We did not remove it, since a real river would not.
 
-**Test.** `CalibratorTest` covers the two lines. `RisingRiversTest` is the expected failure.
+## The second look
+
+The first look mended the calibrator. The second printed single unsure forecasts with every part that went into them, and found four causes before the calibrator. [The second pass](../storm-second-pass.md) has the figure for each, and what failed.
+
+- **The storm budget starved the sentinels.** For four minutes of the rise, not one was admitted inside the storm. Districts that few queries reached missed the pace, and then its end.
+- **The guard against lost storms contradicted the fall.** A gauge that is first read late shows the old rise late. The guard dated that as a new rise, and held half of many right forecasts to it.
+- **Gauges were read just before they crossed,** since that is when a forecast is least sure. An answer is held to a reading for 20 s, so it then said 0.11 where the truth was 0.00, and 0.51 where it was 0.12.
+- **Forecasts that no longer rested on the move shared its corrections.**
+
+**What is left.** In the first two minutes, unsure chances inside the storm are about 0.04 too low. Part of that is no fault: a gauge at the rim may not follow, and the same doubt makes those just outside too high.
+
+**Test.** `CalibratorTest`, `StormBudgetTest`, `ObservedShiftsTest` and `RampReadsTest`. `RisingRiversTest` is unchanged, and is still an expected failure at 0.031, where 0.03 is allowed. It judges only the middle bins of a small town's first minutes.
+With its 2,700 cases, chance alone gives a perfect forecaster about 0.02, so any change of the planner can tip it either way.
