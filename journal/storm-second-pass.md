@@ -98,3 +98,10 @@ They were to go if a quiet city showed no gain. It showed one. These are full re
 | With | 3.22, 5.30 | 3.26, 1.42 | 1.08, 0.56 | 4.90, 9.95 |
 
 False claims fall by about a fifth in three kinds on both seeds, for 10% more contacts of bays. Missed matches show no clear change. At the usual 60 queries a second there is no gain. Alerts stay.
+
+## Air after an outage
+
+On `rough-day`, air's calibration in the first minute back is 0.064, and every other condition of that target holds. We replayed the outage for air alone on eleven seeds. Within one seed the unsure bins err together, by up to 0.3, but the sign
+changes from seed to seed, and pooled they are off by 0.021. The monitors share their weather, so half an hour of drift is one draw and not thousands. A lasting bias could be corrected, and this cannot be until readings show it. **We changed nothing.**
+
+Air's first minute behind a front is still off too, by 0.06 to 0.07 on the small cut. Most of that comes from the ten seconds before a district's first readings.
