@@ -1,5 +1,7 @@
 # Any threshold at about the same cost
 
+*[Cached chances with a bound on their error](bounded-chances.md) has replaced most of this design.*
+
 ## The problem
 
 A shard cached each sensor's chance at its eight busiest edges, as one line in one word. Any other edge was worked out in full for every row, under a lock.

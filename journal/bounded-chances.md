@@ -42,6 +42,23 @@ Edges far out in a tail are interpolated between two that differ by at most 0.00
 `CachedChanceErrorTest` makes up a kind for each seed, with steps from 0.001 to 3, and trains a young model on random walks. It asks about edges beside the last value and at the top of the range, from the moment of a reading
 to 40 minutes on, with listed and with random thresholds, for now and for any lead.
 
+The old cache failed 17 of its 24 seeds. The new one passed those, and then failed 20 of 1,000 more, by up to 0.16. There were two causes. A header keeps only the second of its start, so a line that was added
+later could be measured from before the reading. And a sketch's last point also answered for the top of the kind's range, against which it had not been checked. With those fixed, none of 1,100 seeds fails.
+We first blamed a gap that changes shape in a continuous value's first seconds, and stopped making sketches then. That was not the cause, but it stays, since the check does not cover that case.
+
+## What it costs
+
+In µs of forecasting a query, in [one process](rows.md). The first two lines are the medians of three runs on an idle machine. The others are one run each, in a tenth of the city on a busy one, before tails were interpolated.
+
+| | Before | After |
+|---|--:|--:|
+| `harborline-peak` | 17 | 21 |
+| `peak-scattered` | 77 | **41** |
+| Six later times | 18 | 25 |
+| 2,000 thresholds for air and for rivers | 67 | 121 |
+
+So **sliders and later times pay for the bound.** Interpolating the tails, by itself, halved the share of a scattered query that went on filling columns, from 20% to 10%, though the second profile was of a later minute.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |

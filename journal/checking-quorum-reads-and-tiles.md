@@ -32,6 +32,8 @@ suspended, because it had left out the last step that a server takes, `demoteExp
 
 ## Left open
 
+The first two have since been [explained and fixed](bounded-chances.md).
+
 - For continuous kinds, a sketch of the present was up to 0.12 from the full forecast, mostly within seconds of a reading. A humidity of
   99.7 had a chance of 0.33 of being at its maximum of 100, against 0.21 in full. A sensor that moves by a thousandth was once 0.27 off. That did not
   recur when a second forecaster made the full forecasts and few edges were asked, so its cause is not known.

@@ -1,5 +1,7 @@
 # Tiles
 
+*Tiles have since been removed. [What a query pays for its rows](rows.md) says why they gained nothing.*
+
 ## The problem
 
 After [the query was split into stages](query-stages.md), labelling and encoding took 94 of the 343 µs that a query spent on its thread. Both did the same work again for every

@@ -91,19 +91,21 @@ final class RowDigits {
         long dayStartMillis = day.startMillis();
         for (int n = 0; n < count; n++) {
             int row = order[from + n];
+            long seq = RowCells.seq(cells, row);
+            out[n * WORDS + SEQ] = limited(seq);
+            if (seq == 0) {
+                continue;
+            }
             double value = RowCells.value(cells, row);
             double scaled = Math.rint(value * 1e4);
             boolean fits = scaled >= 0 && scaled < 1e7 && scaled / 1e4 == value; // See JsonText.exact.
             out[n * WORDS + VALUE] = fits ? (int) scaled + 90_000 * over((int) scaled, 10_000) : LIMIT;
-            out[n * WORDS + SEQ] = limited(RowCells.seq(cells, row));
 
-            // A row with no reading is far from the day. Those come at random, so there is no branch on that.
             long millis = RowCells.takenAtMillis(cells, row) - dayStartMillis;
-            long outside = (millis | (JsonText.MILLIS_PER_DAY - 1 - millis)) >> 63;
             long seconds = over(millis, 1000);
             long minutes = over(seconds, 60);
             long clock = seconds + 940 * minutes + 940_000 * over(minutes, 60);
-            out[n * WORDS + CLOCK] = (clock & ~outside) | (LIMIT & outside);
+            out[n * WORDS + CLOCK] = millis >= 0 && millis < JsonText.MILLIS_PER_DAY ? clock : LIMIT;
             out[n * WORDS + MILLIS] = (millis - 1000 * seconds) * 10_000;
         }
     }

@@ -120,7 +120,9 @@ class AnyThresholdTest {
         long narrow = town.forecaster.cacheBytes();
 
         IntStream.rangeClosed(1, 20).forEach(edge -> town.probabilities(Range.atLeast(edge)));
-        assertThat(town.forecaster.cacheBytes()).isBetween(7 * narrow, 8 * narrow);
+        // A slot has a header of eight bytes, and four more for each edge.
+        assertThat(narrow).isEqualTo(2L * SlotPages.SLOTS * (8 + 4));
+        assertThat(town.forecaster.cacheBytes()).isEqualTo(2L * SlotPages.SLOTS * (8 + 20 * 4));
 
         for (int quarter = 0; quarter < 9; quarter++) {
             town.run(HOUR / 4, 1);

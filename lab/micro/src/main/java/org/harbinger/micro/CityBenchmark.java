@@ -31,7 +31,8 @@ import org.harbinger.wire.Gzip;
  * and the readings that the planners ask for. It is one thread on a virtual clock, so every run does the same work, and a checksum shows
  * whether two builds give the same answers. HTTP, coordination and the log are left out.
  *
- * <p>Arguments: a scenario, a folder of traces, a format or {@code gzip}, and then spells such as {@code 4000:10}, each with one server's
+ * <p>Arguments: the absolute paths of a scenario and of a folder of traces,
+ * a format or {@code gzip}, and then spells such as {@code 4000:10}, each with one server's
  * queries a second and its length in seconds.
  */
 public final class CityBenchmark {
