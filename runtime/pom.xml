@@ -28,6 +28,12 @@
       <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
+      <!-- Netty then prefers BoringSSL, which costs a new process a quarter of the JDK's TLS: see journal/spread-rehearsal.md.
+           Connections to other people's programs name the JDK as their provider, so that its security settings hold there. -->
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
       <version>1.87</version>

@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class HttpLink implements DeviceLink {
 
     HttpLink(EventLoopGroup loops, Clock clock, Addresses addresses, TlsFiles files) throws IOException {
         this.tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(files.trustManagers())
                 .endpointIdentificationAlgorithm("HTTPS")
                 .build();

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ public final class Https {
         }
         try {
             SslContext context = SslContextBuilder.forServer(chain.toFile(), key.toFile())
+                    .sslProvider(SslProvider.JDK)
                     .protocols("TLSv1.3", "TLSv1.2")
                     .applicationProtocolConfig(new ApplicationProtocolConfig(
                             ApplicationProtocolConfig.Protocol.ALPN,
@@ -59,6 +61,7 @@ public final class Https {
     /** A handshake in memory proves the key, whatever its algorithm. */
     static boolean shakesHands(SslContext context, X509Certificate own, ByteBufAllocator buffers) throws IOException {
         SslHandler caller = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .trustManager(own)
                 .endpointIdentificationAlgorithm(null)
                 .build()

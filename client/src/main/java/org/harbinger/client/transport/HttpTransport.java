@@ -11,6 +11,7 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -102,6 +103,7 @@ public final class HttpTransport implements Transport {
     private SslContext tls(String... protocols) {
         // Netty's own default for checking names can be turned off for a whole JVM, and some frameworks do so.
         SslContextBuilder tls = SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
                 .endpointIdentificationAlgorithm("HTTPS")
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
