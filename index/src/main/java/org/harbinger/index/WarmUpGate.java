@@ -9,7 +9,6 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.MetadataCache;
-import org.harbinger.index.metadata.Server;
 
 /**
  * Keeps searches away from a server whose code is still being compiled. The server votes and replicates all the while.
@@ -27,7 +26,6 @@ final class WarmUpGate {
 
     private static final long PERIOD_NANOS = 500_000_000;
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
-    private static final int MOST_ASKED = 15;
     /** A new process is slow to connect, so silence counts against another server only after this many rounds. */
     private static final int PATIENT_ROUNDS = 3;
 
@@ -83,10 +81,8 @@ final class WarmUpGate {
         if (isOpen()) {
             return;
         }
-        List<String> others = metadata.topology().servers().stream()
-                .filter(server -> !server.down() && !server.name().equals(rpc.self()))
-                .map(Server::name)
-                .limit(MOST_ASKED)
+        List<String> others = metadata.topology().sampleFor(rpc.self()).stream()
+                .filter(server -> !server.equals(rpc.self()))
                 .toList();
         Futures.each(others, this::ping).thenAccept(replies -> {
             boolean mostAreWarm = 2 * Collections.frequency(replies, Reply.WARM) > others.size();

@@ -38,6 +38,11 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
         return wasAway ? doubtOfRecovery() : Optional.empty();
     }
 
+    /** Whether most of all servers have answered. It is quick to say no, which {@link #doubt} is not. */
+    public boolean heardMost() {
+        return 2 * replies.size() > newest.servers().size();
+    }
+
     /** The servers that answered with a whole replica of the metadata. */
     public List<String> intact() {
         return replies.keySet().stream()

@@ -1,11 +1,8 @@
 package org.harbinger.index.metadata;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.runtime.Host;
 
 /**
  * Whether this server is cut off from most of the others. Hearing from the metadata leader settles that at no cost.
@@ -13,17 +10,14 @@ import org.harbinger.runtime.Host;
  */
 public final class Reachability {
     private static final long PERIOD_NANOS = 1_000_000_000;
-    private static final int MOST_ASKED = 15;
 
     private final MetadataCache metadata;
     private final MetadataWatch watch;
-    private final RandomGenerator random;
     private volatile boolean cutOff;
 
-    public Reachability(Host host, MetadataCache metadata, MetadataWatch watch) {
+    public Reachability(MetadataCache metadata, MetadataWatch watch) {
         this.metadata = metadata;
         this.watch = watch;
-        this.random = host.newRandom();
     }
 
     public void start() {
@@ -37,7 +31,9 @@ public final class Reachability {
     }
 
     private void check() {
-        List<String> asked = watch.hearsLeader() ? List.of() : sample();
+        List<String> asked = watch.hearsLeader()
+                ? List.of()
+                : metadata.topology().sampleFor(watch.self().name());
         Futures.each(asked, server -> watch.consult(server).handle((_, failure) -> failure == null))
                 .thenAcceptAsync(
                         answered -> {
@@ -45,14 +41,5 @@ public final class Reachability {
                             start();
                         },
                         metadata.loop());
-    }
-
-    private List<String> sample() {
-        List<String> servers = new ArrayList<>(metadata.topology().servers().stream()
-                .filter(server -> !server.down())
-                .map(Server::name)
-                .toList());
-        Collections.shuffle(servers, random);
-        return servers.subList(0, Math.min(MOST_ASKED, servers.size()));
     }
 }

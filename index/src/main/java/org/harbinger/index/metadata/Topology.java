@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -37,6 +38,8 @@ public final class Topology {
 
     /** The id of the group that holds the metadata itself. */
     public static final long METADATA_GROUP = 1;
+
+    private static final int SAMPLE_SERVERS = 15;
 
     private final long version;
     /** In order of version, so that finding recent changes costs nothing for the rest. */
@@ -208,6 +211,20 @@ public final class Topology {
 
     public List<String> serverNames() {
         return List.copyOf(servers.keySet());
+    }
+
+    /**
+     * A few servers that are not down, which stand for all of them when {@code asker} wants to know how most are doing. Each asker
+     * has its own few and keeps to them, since every new one costs both sides a handshake.
+     */
+    public List<String> sampleFor(String asker) {
+        List<Server> shuffled = new ArrayList<>(servers());
+        Collections.shuffle(shuffled, new SplittableRandom(asker.hashCode()));
+        return shuffled.stream()
+                .filter(server -> !server.down())
+                .limit(SAMPLE_SERVERS)
+                .map(Server::name)
+                .toList();
     }
 
     public Collection<Gateway> gateways() {

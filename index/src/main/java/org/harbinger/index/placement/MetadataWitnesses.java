@@ -82,11 +82,11 @@ public final class MetadataWitnesses implements Witnesses {
         logWait();
         Absence absence = watch.absence();
         if (absence.isExcused()) {
-            return consult(_ -> false).thenApply(seats -> known(seats.replies()::containsKey));
+            return consult(false).thenApply(seats -> known(seats.replies()::containsKey));
         }
         // After a long absence every server gets its time to answer, since any may know of a recovery.
         boolean mayHurry = !absence.isLong() && known(this::neverJoined).isEmpty();
-        return consult(seats -> mayHurry && seats.doubt(false).isEmpty()).thenApply(seats -> {
+        return consult(mayHurry).thenApply(seats -> {
             seats.doubt(absence.isLong())
                     .or(() -> loneStart.doubt(seats.replies().keySet()).filter(_ -> absence.isLong()))
                     .ifPresent(why -> {
@@ -117,21 +117,30 @@ public final class MetadataWitnesses implements Witnesses {
         logged = waiting;
     }
 
-    /** Asks every server, and waits until the replies are {@code enough}, all have come, or the time is up. */
-    private CompletableFuture<ControlSeats> consult(Predicate<ControlSeats> enough) {
+    /**
+     * Asks every server, and waits until all have answered or failed, or until the replies leave no doubt of the membership.
+     * Unless it {@code mayHurry}, every server first gets {@link #CONSULT_NANOS} to answer. That is no deadline: servers that have
+     * all just started can take longer in every round.
+     */
+    private CompletableFuture<ControlSeats> consult(boolean mayHurry) {
         Map<String, WatchReply> replies = new ConcurrentHashMap<>();
-        CompletableFuture<Void> early = new CompletableFuture<>();
+        CompletableFuture<Void> enough = new CompletableFuture<>();
         CompletableFuture<?> all = Futures.each(
                 known(_ -> true),
                 server -> watch.consult(server)
                         .thenAccept(reply -> {
                             replies.put(server, reply);
-                            if (!early.isDone() && enough.test(new ControlSeats(metadata.topology(), replies))) {
-                                early.complete(null);
+                            ControlSeats seats = new ControlSeats(metadata.topology(), replies);
+                            if (!enough.isDone()
+                                    && seats.heardMost()
+                                    && seats.doubt(false).isEmpty()) {
+                                enough.complete(null);
                             }
                         })
                         .exceptionally(_ -> null));
-        return CompletableFuture.anyOf(early, all, Futures.after(metadata.loop(), CONSULT_NANOS))
+        CompletableFuture<?> early =
+                mayHurry ? enough : CompletableFuture.allOf(enough, Futures.after(metadata.loop(), CONSULT_NANOS));
+        return CompletableFuture.anyOf(early, all)
                 .thenApply(_ -> new ControlSeats(metadata.topology(), Map.copyOf(replies)));
     }
 }

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.MetadataWaits.powerCut;
 import static org.harbinger.index.MetadataWaits.startAfter;
 
+import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +78,36 @@ class ControlSeatsTest {
         powerCut(cluster, cluster.running(), 120);
 
         cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnWhenMostServersTakeASecondToAnswer() {
+        create(13);
+        NetworkConditions slow = new NetworkConditions(Duration.ofSeconds(1), Duration.ZERO, 0, 0, 0, Duration.ZERO);
+        List<String> seats = seats();
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        all.stream()
+                .filter(server -> !seats.contains(server))
+                .forEach(server -> cluster.sim.network().setConditions(cluster.machine(server), slow));
+
+        startAfter(cluster, all, 120);
+
+        assertThat(cluster.await(cluster.node(seats.getFirst()).admin().status())
+                        .groups()
+                        .getFirst()
+                        .leader())
+                .isNotEmpty();
+    }
+
+    @Test
+    void shouldHaveEachServerKeepToAFewOthersOfItsOwn() {
+        create(20);
+        Topology topology = cluster.node().topology();
+        List<String> all = cluster.running();
+
+        assertThat(topology.sampleFor(all.getFirst())).hasSize(15).isEqualTo(topology.sampleFor(all.getFirst()));
+        assertThat(all.stream().map(topology::sampleFor)).doesNotHaveDuplicates();
     }
 
     /** Three of the five that start agree on who the seats are, and the five are most of the cluster. */
