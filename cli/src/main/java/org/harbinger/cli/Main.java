@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Release;
+import org.harbinger.cli.warmup.PrepareCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IHelpSectionRenderer;
@@ -41,6 +42,7 @@ public final class Main {
     private static final List<Class<?>> SUBCOMMANDS = List.of(
             InitCommand.class,
             CredentialsCommand.class,
+            PrepareCommand.class,
             IndexCommand.class,
             CreateCommand.class,
             GatewayCommand.class,
