@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Area;
+import org.harbinger.api.Family;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -27,11 +28,15 @@ public final class Alerts {
     /** In neighbours' reads: enough for a read at the ordinary price, and not where reads are scarce. */
     private static final float WORTH = 8;
 
+    /** A few readings show whether levels have moved. Two states take dozens in each district, which a mere alert does not repay. */
+    private final boolean heeded;
+
     private final SensorTable table;
     private final Districts districts;
     private final List<Area.Circle> untold = new ArrayList<>();
 
-    Alerts(SensorTable table, Districts districts) {
+    Alerts(Family family, SensorTable table, Districts districts) {
+        heeded = family != Family.TWO_STATE;
         this.table = table;
         this.districts = districts;
     }
@@ -51,6 +56,9 @@ public final class Alerts {
 
     /** Takes one of another shard's {@link #takeUntold}. */
     public void hear(Area.Circle reach, long nowMillis) {
+        if (!heeded) {
+            return;
+        }
         float[] centre = Districts.pointAt(reach.lat(), reach.lon());
         for (District district : districts.all()) {
             boolean knows = isLately(district.alertedMillis, nowMillis)

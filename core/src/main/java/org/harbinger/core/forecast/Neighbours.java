@@ -58,7 +58,7 @@ final class Neighbours {
         this.kind = kind;
         this.forget = forget;
         districts = new Districts(table, kind.family() == Family.TWO_STATE ? 3 * USUAL_SENSORS : USUAL_SENSORS);
-        alerts = new Alerts(table, districts);
+        alerts = new Alerts(kind.family(), table, districts);
     }
 
     /** Gives a sensor's own curve the weather around it. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.junit.jupiter.api.Named;
@@ -142,6 +143,17 @@ class StormTest {
         assertThat(gauges.forecaster.exportShared()).isEqualTo(stored);
         gauges.run(10 * MINUTE, 3);
         assertThat(IntStream.range(0, SIZE).filter(worthARead)).hasSizeLessThan(10);
+    }
+
+    @Test
+    void baysIgnoreAlerts() {
+        Town bays = new Town(Kind.PARKING_BAY, SIZE);
+        IntStream.range(0, SIZE).forEach(bays::read);
+        bays.now += 2 * MINUTE;
+
+        bays.forecaster.alerts().hear(new Area.Circle(45, 7.5, 20_000), bays.now);
+
+        assertThat(IntStream.range(0, SIZE)).allMatch(slot -> bays.forecaster.sharedWorth(slot, bays.now) == 0);
     }
 
     @Test
