@@ -144,7 +144,7 @@ public final class IncrementalSearch {
             });
         }
 
-        /** Null if a shard has split, or has only just been built and so cannot name an entry. */
+        /** Null if a shard has split, or names no entry because it is newly built or has a reading in doubt. */
         private @Nullable Bookmark bookmarkOf(List<ShardPart> parts) {
             if (parts.size() != ranges.size()) {
                 return null;

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -25,6 +26,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Cancellable;
 import org.junit.jupiter.api.Test;
@@ -119,11 +121,15 @@ class WatchTest {
     }
 
     private static void push(TestCluster cluster, List<Sensor> sensors, double value) {
+        assertThat(cluster.await(startPush(cluster, sensors, value)).refused()).isEmpty();
+    }
+
+    private static CompletableFuture<Registry.BulkResult> startPush(
+            TestCluster cluster, List<Sensor> sensors, double value) {
         List<PushedReading> readings = sensors.stream()
                 .map(sensor -> new PushedReading(sensor.id(), value, cluster.sim.nowMillis()))
                 .toList();
-        assertThat(cluster.await(cluster.registry().push(readings, "")).refused())
-                .isEmpty();
+        return cluster.registry().push(readings, "");
     }
 
     @Test
@@ -234,6 +240,27 @@ class WatchTest {
         cluster.runSeconds(10);
         assertAgreesWithSearch(cluster, before, WEST);
         assertAgreesWithSearch(cluster, during, WEST);
+    }
+
+    @Test
+    void aReadingThatASlowLeaderLeftInDoubtFollowsAsSoonAsItIsSaved() {
+        TestCluster cluster = new TestCluster(9, 3);
+        List<Sensor> sensors = registerPushing(cluster, 40);
+
+        for (int round = 0; round < 60; round++) {
+            cluster.running().forEach(server -> cluster.machine(server).lag(Duration.ofMillis(20)));
+            CompletableFuture<?> saved = startPush(cluster, sensors, 20 + round % 5);
+            cluster.sim.runFor(Duration.ofMillis(3L * round));
+            List<View> views = cluster.running().stream()
+                    .map(server -> new View(cluster, server, WEST))
+                    .toList();
+            cluster.running().forEach(server -> cluster.machine(server).lag(Duration.ZERO));
+            cluster.await(saved);
+            cluster.runSeconds(2);
+
+            views.forEach(view -> assertAgreesWithSearch(cluster, view, WEST));
+            views.forEach(view -> view.watch.cancel());
+        }
     }
 
     @Test
