@@ -71,7 +71,7 @@ public final class KnownRows {
         return merge(newer, gone);
     }
 
-    /** Of the rows in {@code gone}, those that are among the newer ones stay. */
+    /** Of the rows in {@code gone}, those that the newer ones confirm stay. */
     private List<Difference> merge(Rows newer, BitSet gone) {
         List<Difference> differences = new ArrayList<>();
         boolean anyNew = false;
@@ -79,11 +79,11 @@ public final class KnownRows {
         for (int row = 0; row < newer.size(); row++) {
             // The same search finds its sensors in the same order, so the next known row is nearly always the one.
             known = known + 1 < rows.size() && hasIdOf(known + 1, newer, row) ? known + 1 : find(newer, row);
-            if (known != GONE) {
-                gone.clear(known);
-            }
             if (isUnconfirmed(newer, row)) {
                 continue;
+            }
+            if (known != GONE) {
+                gone.clear(known);
             }
             if (known == GONE) {
                 anyNew = true;
