@@ -1,5 +1,7 @@
 package org.harbinger.server.routes;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.Json;
 import tools.jackson.core.JacksonException;
@@ -20,6 +22,8 @@ final class JsonArrayRows {
                     .build())
             .build();
 
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
+
     interface Sink {
         /** {@code number} counts from 1. The row's bytes lie from {@code start} up to {@code end}. */
         void row(int number, int start, int end);
@@ -29,7 +33,7 @@ final class JsonArrayRows {
 
     /** A JSON Lines body ends with an object, even if its first line is a stray array. */
     static boolean isArray(byte[] body) {
-        int first = 0;
+        int first = startOfText(body);
         int last = body.length - 1;
         while (first < last && Character.isWhitespace(body[first])) {
             first++;
@@ -40,14 +44,21 @@ final class JsonArrayRows {
         return first < last && body[first] == '[' && body[last] == ']';
     }
 
+    /** Windows tools begin a file with a byte order mark. */
+    private static int startOfText(byte[] body) {
+        int length = BYTE_ORDER_MARK.length;
+        return Arrays.mismatch(body, BYTE_ORDER_MARK) == length ? length : 0;
+    }
+
     /** Refuses the whole body if it is not valid JSON, since nothing then tells where the next row starts. */
     static void scan(byte[] body, Sink sink) {
-        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body)) {
+        int from = startOfText(body);
+        try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body, from, body.length - from)) {
             parser.nextToken();
             for (int number = 1; parser.nextToken() != JsonToken.END_ARRAY; number++) {
-                int start = (int) parser.currentTokenLocation().getByteOffset();
+                int start = from + (int) parser.currentTokenLocation().getByteOffset();
                 parser.skipChildren();
-                sink.row(number, start, (int) parser.currentLocation().getByteOffset());
+                sink.row(number, start, from + (int) parser.currentLocation().getByteOffset());
             }
             Refusal.require(parser.nextToken() == null, "body", "must be one JSON array, or one object on each line");
         } catch (JacksonException e) {
