@@ -35,6 +35,15 @@ final class Curve {
     /** Only against absurd readings. A spike's slope is steep, and cutting it short would teach tails that are too thin. */
     private static final float STEEPEST = 30;
 
+    /** What a change at an earlier age will have grown to by a knot. */
+    record Growth(float factor, float addition) {
+        static final Growth NONE = new Growth(1, 0);
+
+        double of(double change) {
+            return factor * change + addition;
+        }
+    }
+
     private final Kind kind;
     final int width;
     final float[] parameters;
@@ -171,13 +180,18 @@ final class Curve {
 
     /** The chance that a value which was {@code last} is at least {@code edge} at an age. */
     float atLeast(double last, double edge, long ageMillis) {
-        int knot = knotBefore(ageMillis);
-        float share = shareOfSpan(knot, ageMillis);
-        float before = atLeastAtKnot(last, edge, knot);
-        return share == 0 ? before : before + share * (atLeastAtKnot(last, edge, knot + 1) - before);
+        return atLeast(last, edge, ageMillis, Growth.NONE);
     }
 
-    private float atLeastAtKnot(double last, double edge, int knot) {
+    /** The same for an earlier moment, whose change would have had some growth by that age. */
+    float atLeast(double last, double edge, long ageMillis, Growth growth) {
+        int knot = knotBefore(ageMillis);
+        float share = shareOfSpan(knot, ageMillis);
+        float before = atLeastAtKnot(last, edge, growth, knot);
+        return share == 0 ? before : before + share * (atLeastAtKnot(last, edge, growth, knot + 1) - before);
+    }
+
+    private float atLeastAtKnot(double last, double edge, Growth growth, int knot) {
         if (edge <= kind.min() || edge > kind.max()) {
             return edge <= kind.min() ? 1 : 0;
         }
@@ -191,7 +205,7 @@ final class Curve {
         int at = knot * width;
         float ifMoved = 1 - ifStayed;
         if (width > 1) {
-            float distance = tails[knot] * Maths.squash(Maths.narrow(changeTo(last, edge) / unit / tails[knot]));
+            float distance = tails[knot] * Maths.squash(Maths.narrow(growth.of(changeTo(last, edge)) / unit / tails[knot]));
             ifMoved = 0;
             for (int part = 0; part < PARTS; part++) {
                 float scales = distance * prepared[at + SCALE + part];
@@ -244,18 +258,18 @@ final class Curve {
 
     /** Returns the likelihood of a reading at an age, and adds the slope of its log loss to {@code slopes}. */
     float likelihood(double last, double value, long ageMillis, float[] slopes) {
-        return likelihood(last, value, ageMillis, 1, slopes);
+        return likelihood(last, value, ageMillis, Growth.NONE, slopes);
     }
 
-    /** The same for an earlier reading, whose change would have grown {@code stretch} times by that age. */
-    float likelihood(double last, double value, long ageMillis, float stretch, float[] slopes) {
+    /** The same for an earlier reading, whose change would have had some growth by that age. */
+    float likelihood(double last, double value, long ageMillis, Growth growth, float[] slopes) {
         int knot = knotBefore(ageMillis);
         float later = shareOfSpan(knot, ageMillis);
         float total = 1e-12f;
         for (int side = 0; side < 2; side++) {
             float share = side == 0 ? 1 - later : later;
             Arrays.fill(knotSlopes[side], 0);
-            total += share > 0 ? share * likelihoodAtKnot(last, value, stretch, knot + side, knotSlopes[side]) : 0;
+            total += share > 0 ? share * likelihoodAtKnot(last, value, growth, knot + side, knotSlopes[side]) : 0;
         }
         for (int side = 0; side < 2; side++) {
             float factor = (side == 0 ? 1 - later : later) / total;
@@ -270,7 +284,7 @@ final class Curve {
     }
 
     /** Also fills {@code slopes} with the slope of the likelihood itself. */
-    private float likelihoodAtKnot(double last, double value, float stretch, int knot, float[] slopes) {
+    private float likelihoodAtKnot(double last, double value, Growth growth, int knot, float[] slopes) {
         float ifStayed = value == last ? 1 : 0;
         if (ageMillisAt(knot) == 0) {
             return ifStayed;
@@ -281,16 +295,16 @@ final class Curve {
                 value == last && kind.family() == Family.CONTINUOUS && value > kind.min() && value < kind.max();
         float ifMoved = width == 1 || cannotReturn
                 ? 1 - ifStayed
-                : movedLikelihood(last, value, stretch, knot, 1 - stays, slopes);
+                : movedLikelihood(last, value, growth, knot, 1 - stays, slopes);
         slopes[0] = stays * (1 - stays) * (ifStayed - ifMoved);
         return stays * ifStayed + (1 - stays) * ifMoved;
     }
 
-    private float movedLikelihood(double last, double value, float stretch, int knot, float moves, float[] slopes) {
+    private float movedLikelihood(double last, double value, Growth growth, int knot, float moves, float[] slopes) {
         int at = knot * width;
         float blur = kind.family() == Family.COUNT ? 0.5f : BLUR * unit;
-        float low = value <= kind.min() ? -1e9f : distance(stretch * (value - last - blur), knot);
-        float high = value >= kind.max() ? 1e9f : distance(stretch * (value - last + blur), knot);
+        float low = value <= kind.min() ? -1e9f : distance(growth.of(value - last - blur), knot);
+        float high = value >= kind.max() ? 1e9f : distance(growth.of(value - last + blur), knot);
         weigh(at, weights);
         float total = 0;
         for (int part = 0; part < PARTS; part++) {

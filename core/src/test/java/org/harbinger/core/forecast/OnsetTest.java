@@ -9,7 +9,6 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold stores that warm and cool steadily in turn, each in its own time, and are often read again within a minute. */
 class OnsetTest {
@@ -38,9 +37,6 @@ class OnsetTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "soon after a noisy reading, unsure chances of a crossing are about 0.1 too high",
-            withExceptions = AssertionError.class)
     void itAlsoComesTrueIfReadingsAreNoisy() {
         noiseDegrees = 0.3;
 
