@@ -172,6 +172,16 @@ final class Town implements Reads {
         }
     }
 
+    void freeOnly(IntPredicate isFree) {
+        for (int bay = 0; bay < free.length; bay++) {
+            free[bay] = isFree.test(bay);
+        }
+    }
+
+    float chanceFree(int bay) {
+        return search.probability(bay, Range.atLeast(1), nowMillis);
+    }
+
     /** Frees the even bays among the first so many. */
     void freeEveryOther(int bays) {
         for (int bay = 0; bay < bays; bay += 2) {
