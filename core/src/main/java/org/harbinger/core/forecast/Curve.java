@@ -205,7 +205,8 @@ final class Curve {
         int at = knot * width;
         float ifMoved = 1 - ifStayed;
         if (width > 1) {
-            float distance = tails[knot] * Maths.squash(Maths.narrow(growth.of(changeTo(last, edge)) / unit / tails[knot]));
+            float distance =
+                    tails[knot] * Maths.squash(Maths.narrow(growth.of(changeTo(last, edge)) / unit / tails[knot]));
             ifMoved = 0;
             for (int part = 0; part < PARTS; part++) {
                 float scales = distance * prepared[at + SCALE + part];

@@ -15,10 +15,15 @@ final class Prices {
     /** Thinner demand than this is paid for as if it were this, so that a lone query cannot buy hours of reads. */
     private static final double MOST_SENSOR_HOURS_PER_ANSWER = 10;
 
+    /** In a quiet hour false claims are the stricter limit, and a boost must start from enough to act in time. */
+    private static final double LEAST_FALSE_SHARE = 0.4;
+
     private final Multiplier[] multipliers;
     private volatile double pollSeconds = Aim.LEGAL_POLL_SECONDS;
     /** Turns a payment for a share of the errors into one for a wrong answer, so the price follows the demand at once. */
     private double sensorHoursPerAnswer = 0.25;
+    /** As {@link Demand#topShare()}. */
+    private double demandTopShare;
 
     private volatile float price;
     /** The part of the two payments that is for false claims. */
@@ -81,11 +86,12 @@ final class Prices {
      * @param paced whether reads are waiting for their turn, as after a start or an outage, or in a storm. Paying more then
      *     buys nothing, and a multiplier that rose meanwhile would overspend for hours (integrator wind-up).
      */
-    void steer(Tally[] tallies, boolean paced, double seconds, double listedSensors, double answersPerSecond) {
+    void steer(Tally[] tallies, boolean paced, double seconds, double listedSensors, Demand demand) {
         if (listedSensors > 0) {
-            sensorHoursPerAnswer =
-                    Math.min(MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * answersPerSecond));
+            sensorHoursPerAnswer = Math.min(
+                    MOST_SENSOR_HOURS_PER_ANSWER, listedSensors / (Aim.HOUR_SECONDS * demand.answersPerSecond()));
         }
+        demandTopShare = demand.topShare();
         for (Constraint constraint : CONSTRAINTS) {
             Tally tally = tallies[constraint.part.ordinal()];
             if (paced) {
@@ -99,7 +105,9 @@ final class Prices {
 
     private void publish() {
         double forMissed = payment(Constraint.MISSED, Constraint.HOURLY_MISSED);
-        double forFalse = payment(Constraint.FALSE, Constraint.HOURLY_FALSE);
+        // A false claim in a nearest-k answer pushes out a match, so the other payment has already paid for it.
+        double forFalse =
+                payment(Constraint.FALSE, Constraint.HOURLY_FALSE) * Math.max(LEAST_FALSE_SHARE, 1 - demandTopShare);
         // What a read prevents grows with the square of the age, so a changed setting acts at once.
         double slower = pollSeconds / Aim.LEGAL_POLL_SECONDS;
         SoftState.requireFinite(forMissed + forFalse + (float) (slower * slower / (forMissed + forFalse)));
@@ -130,6 +138,7 @@ final class Prices {
         return PriceList.newBuilder()
                 .setPollS(pollSeconds)
                 .setSensorHoursPerAnswer(sensorHoursPerAnswer)
+                .setTopShare(demandTopShare)
                 .addAllMultipliers(
                         Arrays.stream(multipliers).map(Multiplier::state).toList())
                 .build();
@@ -145,6 +154,7 @@ final class Prices {
         }
         pollSeconds = list.getPollS();
         sensorHoursPerAnswer = list.getSensorHoursPerAnswer();
+        demandTopShare = list.getTopShare();
         publish();
     }
 }

@@ -3,6 +3,7 @@ package org.harbinger.core.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -34,6 +35,20 @@ class MultiplierTest {
         run(noisy, 6, 1, 40);
 
         assertThat(noisy.margin()).isGreaterThan(steady.margin() + 0.05).isLessThan(1);
+    }
+
+    @Test
+    void errorsThatMeetTheDaysAimRaiseNoBoost() {
+        Multiplier payment = new Multiplier(Constraint.MISSED, Family.TWO_STATE);
+        run(payment, 36, 200, 0);
+        double daysAim = run(payment, 24, 200, 0);
+
+        for (Constraint part : List.of(Constraint.HOURLY_MISSED, Constraint.QUIET_MISSED)) {
+            Multiplier boost = new Multiplier(part, Family.TWO_STATE);
+            hold(boost, 86_400, daysAim);
+
+            assertThat(boost.value()).as(part.name()).isLessThanOrEqualTo(1);
+        }
     }
 
     @Test
