@@ -58,3 +58,21 @@ An independent check gave the cold stores of `OnsetTest` other ways to move, on 
 
 So the fix holds except with noise, where the bias has changed its sign and is no smaller. Our untested guess is that the mixture lacks a fourth way, since noise is all there at once.
 `OnsetTest.itAlsoComesTrueIfReadingsAreNoisy` is expected to fail.
+
+## Closed: a fourth way
+
+The guess was right. `Onset` now has a way in which the scatter is all there at once. Each way also lets the trend come steadily, where a wandering value's trend had grown with the root of the time.
+We did not measure those two changes apart. The test passes with its seed and its limit as they were. Each cell has two seeds:
+
+| The value | Stated less seen, before | After | Log loss within 90 s, before | After |
+|---|--:|--:|--:|--:|
+| Ramps | 0.00, 0.03 | 0.00, 0.03 | 0.007, 0.009 | 0.008, 0.010 |
+| Ramps, with 0.1 degrees of noise | 0.05, 0.09 | 0.04, 0.09 | 0.034, 0.043 | 0.033, 0.042 |
+| With 0.3 degrees | 0.11, 0.09 | 0.05, 0.04 | 0.104, 0.111 | 0.089, 0.098 |
+| With 1 degree | 0.02, 0.01 | 0.00, -0.01 | 0.299, 0.299 | 0.261, 0.268 |
+| Rises slowly and falls fast, with 0.3 degrees | 0.06, 0.08 | 0.04, 0.04 | 0.099, 0.100 | 0.094, 0.092 |
+| Wanders | -0.03, 0.00 | -0.03, 0.00 | 0.192, 0.175 | 0.193, 0.177 |
+| Jumps | 0.00, 0.01 | 0.00, 0.01 | 0.280, 0.285 | 0.281, 0.287 |
+
+**Faint noise is not mended.** With 0.1 degrees the gap is still 0.04 to 0.09, mostly in the first minute. A reading is scored as an interval, which there is probably wider than the noise, so the mixture cannot see it.
+Narrowing the interval for early readings gave 0.04 and 0.08, and made the plain ramp 0.02 to 0.05 too low, so it was not kept.
