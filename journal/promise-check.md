@@ -46,7 +46,10 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 31 | 4d14ec24 | 8103 | 5 | `each,leases:45,mix:150,recovery,mix:60,restore`, `--races`, on eight cores | 23 | | 115 | 19,911 | 44,616 | P18 (1), P36 (1) |
 | 32 | aebadf3b | 8201 | 3 | The same, on six cores | 17 | | 136 | 17,919 | 30,265 | None |
 | 33 | 562e8355 | 8202 | 5 | The same, on six cores | 21 | | 132 | 19,846 | 40,959 | P52 (17) |
-| [34](#run-34-and-the-stages-that-have-not-been-run) | b0854870 | 8203 | 6 | `shard-loss,recovery,mix:90`, `--races`, on eight cores; **stopped in `shard-loss`** | 12 | **4%** | | | | **Not judged.** The driver's log shows P50 (1) and P61 (1). |
+| [34](#run-34) | b0854870 | 8203 | 6 | `shard-loss,recovery,mix:90`, `--races`, on eight cores; **stopped in `shard-loss`** | 12 | **4%** | | | | **Not judged.** The driver's log shows P50 (1) and P61 (1). |
+| 35 | | 8204 | 3 | `mix:90,recovery` | | | 22 | 6,859 | 12,407 | P52 (6) |
+| [36](#runs-36-on) | 1cfc5a80 | 8301 | 3 | As run 32. Builds and a second cluster shared its cores. | 23 | **About 12%** | 106 | 24,113 | 36,523 | P27 (3), P43 (1), P52 (531), P54 (1). **A log showed a race that could give wrong answers.** |
+| 37 | 8ec74a1b, with the fix for run 36 | 8302 | 6 | `local-loss,minority:330` | 16 | **10%** | 7 | 12,310 | 10,225 | P27 (38), P50 (1), P52 (1,287), P61 (1), P75 (178) |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bugs/unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -156,15 +159,15 @@ P52 has cases only if a cluster is not yet healthy 10 s after all its servers li
 | 25 | P50 | A split began as two servers were killed, and one of them then came back on an old folder. Its new group never had a leader, and `status` said "it finishes by itself" for over three minutes, until the driver gave up. That counts twice. In the last 150 s all 14,798 pages were whole. | **[A bug](bugs/half-founded-group.md), fixed before run 26.** On copies of the folders, two of the empty group's three replicas were marked as incomplete, so its gates took a majority to be lost. A restart of all three did not end that. A stop of one did, within 11 s. |
 | 25 | None | A deleted kind's empty shard was deleted on each server every 10 s, and came back each time: for the last two minutes, and after a restart. Another did so for 30 s. | **Open, with no test.** Only lines in the log were seen to come of it. By reading, each server deletes at its own moment, and the other two then install the replica again. |
 | 25 | P27 | One count of 27,083 took 1.13 s with no wait, which is within the 0.1%. | A lack of CPU: no core was idle. |
-| 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | **Not traced.** `status` asks every server anew, so a cut that is in force cannot be missed. The driver dates a fault before it runs `nft`, and allows that 2 s, so a slow `nft` is the likely cause. |
+| 26 | P55 | Two servers called the cluster healthy about 3 s after another had been cut off from them. | Very likely [the driver's dating of a cut](#p55-the-end-of-a-cut). |
 | 26 | P77 | Nine sensors were read again after 4.9 s, just after the start, with no core idle. | Probably as in run 14. The author of some fixes judged this row and its neighbours. |
 | 27 | P52 | After a kill of all, 146 pages within 1.5 s were not whole, over 10 s after every server listened. | Probably a lack of CPU, as in runs 14 and 15: no core was idle. |
 
-## Run 34, and the stages that have not been run
+## Run 34
 
 Run 34 was meant to check [local recovery](local-recovery.md). **It says nothing about lost data or wrong answers.** The machine lost 14 to 50% of its CPU to its host,
 and the run was stopped to leave the cores to the test suite. That was just after the restore in `shard-loss`, and before the audit that follows it. The checker was never run on the record.
-So the last run with a verdict is 33. These findings come from the logs of the driver and the servers.
+These findings come from the logs of the driver and the servers.
 
 Its record was judged afterwards. Before the restore, only limits on time were broken: P27 to P29, P50, P61 and P75. From 35 s after the restore began there were also alarms of P4, P10, P11, P13, P15, P19, P20 and P24.
 The run had been stopped before the audit that tells the checker what a restore brought back. The three sensors that we looked up were rows of the backup, so those alarms are probably false, but the rest were not traced.
@@ -187,7 +190,49 @@ The run also showed three gaps in the check itself.
 | Once a shard is lost, the history lets any sensor be gone, and P62 looks only between the recovery's end and the restore. So a complete answer that lacked sensors during the recovery would pass. | In `local-loss`, every complete answer from the loss to the restore's end must have the sensors that never change. `shard-loss` should get this check too, once it has been tried. |
 | The driver always gave `--old-cluster-stopped` at once, so nothing checked that a new cluster waits for it. | `minority:S` withholds it. No sensor may be read until then, and some must be read within 15 s after it, which shows that spent budgets were not what kept the cluster quiet. |
 
-**Neither stage has been run, nor have their six checks and planted lies.** They are not in the default plan. The next run should be `--servers 6 --plan local-loss,minority:330`, followed by `doctor.py`.
+Neither stage is in the default plan. Run 37 was their first.
+
+## Runs 36 on
+
+From run 37 on, the check covers OGC layers (P93), generations (P94, P95), watches (P97 to P104), and P79 to P85, P87 and P88.
+It does not cover P86 and P89, which need the Java client's writes and the reference gateway, or P90 and P91, which are matters of scale and of contacts for the lab to measure.
+
+The new checks had a trial first: seed 1 on 1cfc5a80, three servers, `calm:15,old-cluster,lone:20`, `--load 0.5`, on the cores of run 36. It broke P27 (89), P28 (13), P75 (37), P77 (2) and P103 (1).
+The cases that we looked at fell in its first minute, with no idle core. On its record the checker caught 136 planted lies and missed none; 42 had no material.
+Before that, the checker was typed and split into packages. On a part of run 36's record, its verdict was the same to the last count before and after.
+
+**The fence between generations held on real processes.** In the trial the old cluster gave 411 answers to searches that demanded readings, and no gateway read a sensor for it.
+The Java client gave 434 complete answers and statuses while both clusters ran, none from the old one, though the new one was paused for 15 s of that time.
+
+| Run | Promise | Seen | Traced to |
+|--:|---|---|---|
+| 36 | None | A server's log said twice that a planner had failed. | **[A race in the bounds of a shape](bugs/shared-shape-bounds.md), which could also drop sensors from a complete answer. Fixed.** No check read the logs; one does now. |
+| 36 | P43 | A removal got a 503 outside faults. | It came 14 ms after an abandoned write to the same sensor and server. The manual lets a write without a ticket be refused if it was overtaken. |
+| 36 | P54 | A second server restarted 4 s after the first had died. | The known issue |
+| 36, 37 | P27 | Writes to a cold server took up to 40 s, while its `/readyz` passed at once. | No core was idle. In run 36, writes sent over 40 s all ended within the same few seconds, so they had stood in one queue. **Open:** nothing seems to limit that wait. The queue was not identified. |
+| 37 | P50, P75 | With no fault yet, the cluster took 96 s to become healthy. | Run 36's checker had half of the cores, and each cold server got half a core. |
+| 37 | P61 | No sensor was read within 15 s of `--old-cluster-stopped`. | **The check was wrong.** The old cluster may have read until then, so every budget counts as spent. The command said so, and the manual now does too. The check now forbids a read for 260 s, and asks for one in the next 15 s. |
+
+Run 37 was the first of `local-loss`. All 282 searches and 135 writes elsewhere succeeded during the recovery, and none of 2,629 complete answers lacked a sensor.
+
+### P52: a cold start follows the CPU
+
+We sampled each new server's threads from `/proc/PID/task/*/schedstat`. These servers have 500 MB of heap, so they do not warm up.
+
+| Kill of all in | Servers | Cores that each got | Healthy after | CPU-seconds of each by then | P52 |
+|---|--:|--:|--:|--:|---|
+| Run 36, at its end | 3 | 1.9 | 14 s | 26 | Kept |
+| The trial | 3 | 1.1 | 30 s | 32 | No case |
+| Run 36, beside the trial | 3 | Not sampled | 56 s | | Broken |
+| Run 37 | 6 | At most 1 | 72 s | | Broken |
+
+About 40% of that CPU goes to the two compilers. At 1.1 cores the state loops waited for a core five times as long as they ran. A late loop is also what makes a server answer "too held up to check keys".
+So P52 breaks where cold servers under load have about a core each or less, as five or six servers on six cores do. It has not been measured with five servers and two cores each.
+
+### P55: the end of a cut
+
+We had blamed the time that `nft` takes to make a cut. That was 35 and 96 ms in the trial, and the check allowed 2 s. But ending a cut took 94 and 132 ms, and the check allowed 100 ms.
+One of the lengths of a cut in `mix` is 3 s, which is when run 26's two statuses came. So that cut had very likely just ended. A cut now records when it was certainly in force, and the check allows it no 2 s.
 
 ## What earlier checks saw once
 

@@ -198,14 +198,16 @@ def check_rests(history: History, verdict: Verdict, contacts: list[Contact]) -> 
 
 
 def check_withheld_confirmation(history: History, verdict: Verdict, probes: list[Contact]) -> None:
-    """Spent budgets would keep a cluster quiet too. Later reads show that they were not the cause."""
+    """Spent budgets keep a cluster quiet too, but only for 260 s, as the reads after the confirmation show."""
     for e in history.of("confirmation withheld"):
         early = [c for c in probes if e["t0"] < c.time < e["t1"]]
         verdict.expect(
             "P61", "a new cluster reads no sensor until the old one is said to be stopped", not early, early[:3]
         )
+        hasty = [c for c in probes if e["t1"] <= c.time < e["t1"] + 2 * READ_GAP_MS]
+        verdict.expect("P38", "no read for 260 s after the old cluster is said to be stopped", not hasty, hasty[:3])
         resumed = any(e["t1"] <= c.time <= e["resumed_by"] for c in probes)
-        verdict.expect("P61", "it reads again once that is said", resumed, e)
+        verdict.expect("P61", "it reads again within 15 s of the end of that rest", resumed, e)
 
 
 def check_rates(history: History, verdict: Verdict, probes: list[Contact]) -> None:

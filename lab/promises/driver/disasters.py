@@ -15,7 +15,7 @@ from driver.recoveries import Recoveries
 from driver.switches import Switches
 from events import Json
 
-RESUMING_S = 15
+RESUMING_S = 260 + 15  # The old cluster may have read until it was said to be stopped, so budgets are spent anew.
 
 
 class Disasters:

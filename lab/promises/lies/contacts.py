@@ -48,7 +48,12 @@ def read_before_the_confirmation(patient: Patient) -> None:
     patient.add_contacts(city.HOT[1], [first(patient.history.of("confirmation withheld"))["t1"] - 10])
 
 
-@lie("P61", "it reads again once that is said")
+@lie("P38", "no read for 260 s after the old cluster is said to be stopped")
+def read_soon_after_the_confirmation(patient: Patient) -> None:
+    patient.add_contacts(city.HOT[1], [first(patient.history.of("confirmation withheld"))["t1"] + 259_000])
+
+
+@lie("P61", "it reads again within 15 s of the end of that rest")
 def no_read_after_the_confirmation(patient: Patient) -> None:
     said = first(patient.history.of("confirmation withheld"))["t1"]
     patient.contacts = [contact for contact in patient.contacts if contact.time < said]
