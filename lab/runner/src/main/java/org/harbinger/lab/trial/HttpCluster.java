@@ -45,6 +45,8 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     /** Of HTTP/1.1, to each server. */
     private static final int MOST_CONNECTIONS = 4096;
 
+    private static final int FEW_ROWS = 100;
+
     private record App(@Nullable String name, boolean judged) {}
 
     private final DefaultEventLoop thread = new DefaultEventLoop(new DefaultThreadFactory("driver", true));
@@ -187,7 +189,12 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
 
     @Override
     public CompletableFuture<?> putSensors(List<Sensor> sensors) {
-        return operator.putSensors(sensors, false).thenAccept(HttpCluster::requireAllTaken);
+        // Writing a batch's JSON on the loop would delay the searches that are due, and be timed as the servers'
+        // latency.
+        Executor writer = sensors.size() > FEW_ROWS ? background() : Runnable::run;
+        return Futures.done()
+                .thenComposeAsync(_ -> operator.putSensors(sensors, false), writer)
+                .thenAccept(HttpCluster::requireAllTaken);
     }
 
     @Override
