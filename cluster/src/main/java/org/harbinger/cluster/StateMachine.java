@@ -1,13 +1,14 @@
 package org.harbinger.cluster;
 
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state of one group. Every method but {@link #readStamp} is called on the group's loop. A method that
+ * The replicated state of one group. Every method but {@link #readStamp} and {@link #prepareRestore} is called on the group's loop. A method that
  * throws halts the process, since carrying on would let replicas differ: refuse a bad command through its result.
  */
 public interface StateMachine {
@@ -27,6 +28,15 @@ public interface StateMachine {
 
     /** Replaces the whole state, empty or not, with what a {@link Snapshot} wrote. The stream is buffered. */
     void restore(InputStream in) throws IOException;
+
+    /**
+     * Does the slow part of {@link #restore} in the background, and gives the rest, which may never be run. The loop goes on using
+     * the machine meanwhile, so this must not touch its state.
+     */
+    default Restore prepareRestore(InputStream in) throws IOException {
+        byte[] bytes = in.readAllBytes();
+        return () -> restore(new ByteArrayInputStream(bytes));
+    }
 
     /** Called with true once this replica leads and has applied every earlier entry, and with false when it stops. */
     default void leadershipChanged(boolean leading) {}
@@ -55,6 +65,12 @@ public interface StateMachine {
     interface Snapshot {
         /** Runs in the background, and again if the disk was full. The stream is buffered; do not close it. */
         void writeTo(OutputStream out) throws IOException;
+    }
+
+    /** The last step of a restore, for the group's loop. */
+    @FunctionalInterface
+    interface Restore {
+        void finish() throws IOException;
     }
 
     /** Makes the empty machine of a replica. */

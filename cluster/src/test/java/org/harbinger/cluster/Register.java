@@ -32,6 +32,7 @@ final class Register implements StateMachine {
     volatile long history;
     boolean leading;
     int snapshots;
+    int preparedRestores;
 
     Register(long group, Observer observer) {
         this.group = group;
@@ -84,6 +85,15 @@ final class Register implements StateMachine {
         value = data.readLong();
         history = data.readLong();
         data.transferTo(OutputStream.nullOutputStream());
+    }
+
+    @Override
+    public Restore prepareRestore(InputStream in) throws IOException {
+        Restore rest = StateMachine.super.prepareRestore(in);
+        return () -> {
+            preparedRestores++;
+            rest.finish();
+        };
     }
 
     @Override

@@ -94,6 +94,12 @@ final class Compaction {
         if (ticksSince < SETTLE_TICKS) {
             limitBytes = Math.max(2 * limitBytes, store.snapshot().getSizeBytes());
         }
+        // A server that is away for a few seconds should find the entries that it missed, and not need the whole state.
+        if (store.tailBytes() >= limitBytes
+                && replica.core.isLeader()
+                && !replica.core.otherVoters().stream().allMatch(replica.followers::keepsUp)) {
+            limitBytes *= 2;
+        }
         // A new snapshot would delete the one that a follower is fetching.
         return store.tailBytes() >= limitBytes && !replica.followers.isAnyFetching();
     }

@@ -3,6 +3,7 @@ package org.harbinger.cluster.replica;
 import io.microraft.impl.state.RaftState;
 import io.microraft.model.message.RaftMessage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.cluster.wire.Accepted;
 import org.harbinger.cluster.wire.Alive;
@@ -123,11 +124,15 @@ final class Following {
         replica.server
                 .copier()
                 .fetch(leader.server(), source, copy)
+                .thenCompose(outcome -> outcome == SnapshotCopier.Outcome.COPIED
+                        ? replica.driver.prepareRestore(copy).thenApply(_ -> outcome)
+                        : CompletableFuture.completedFuture(outcome))
                 .thenAccept(outcome -> replica.loop().execute(() -> {
                     fetching = false;
                     damagedFile = outcome == SnapshotCopier.Outcome.DAMAGED ? source : "";
                     if (outcome == SnapshotCopier.Outcome.COPIED) {
                         install(leader, in, copy);
+                        replica.driver.forgetPreparedRestore();
                     }
                 }));
     }

@@ -5,6 +5,7 @@ import io.microraft.impl.statemachine.InternalCommitAware;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.cluster.wire.Entry;
@@ -22,9 +23,12 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         T run() throws IOException;
     }
 
+    private record Prepared(String file, StateMachine.Restore rest) {}
+
     private final Replica replica;
     private final StateMachine machine;
     private volatile int leadingTerm;
+    private volatile @Nullable Prepared prepared;
     private int commandVersion;
 
     MachineDriver(Replica replica, StateMachine machine) {
@@ -82,6 +86,27 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         return guarded(machine::snapshot);
     }
 
+    /** Reads a fetched snapshot in the background, so that installing it will not hold up the other groups of the loop. Thread-safe. */
+    CompletableFuture<Void> prepareRestore(SnapshotInfo snapshot) {
+        return CompletableFuture.runAsync(
+                () -> prepared = guarded(() ->
+                        new Prepared(snapshot.getFile(), replica.server.files().prepareRestore(snapshot, machine))),
+                replica.server.host().background());
+    }
+
+    void forgetPreparedRestore() {
+        prepared = null;
+    }
+
+    private void restore(SnapshotInfo snapshot) throws IOException {
+        Prepared ready = prepared;
+        if (ready != null && ready.file.equals(snapshot.getFile())) {
+            ready.rest.finish();
+        } else {
+            replica.server.files().restore(snapshot, machine);
+        }
+    }
+
     void close() {
         noteStepDown();
         machine.close();
@@ -124,7 +149,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         SnapshotInfo snapshot = (SnapshotInfo) chunks.getFirst();
         if (!snapshot.getFile().isEmpty()) {
             guarded(() -> {
-                replica.server.files().restore(snapshot, machine);
+                restore(snapshot);
                 return machine;
             });
         }

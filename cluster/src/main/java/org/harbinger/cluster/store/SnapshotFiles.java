@@ -107,11 +107,23 @@ public final class SnapshotFiles {
     /** Gives a checked file to a machine. */
     public void restore(SnapshotInfo snapshot, StateMachine machine) throws IOException {
         try (InputStream in = disk.read(snapshot.getFile())) {
-            int version = in.read();
-            if (version != VERSION) {
-                throw new IOException(snapshot.getFile() + " has format " + version + ", not " + VERSION);
-            }
+            skipVersion(snapshot, in);
             machine.restore(in);
+        }
+    }
+
+    /** The same, for {@link StateMachine#prepareRestore}. */
+    public StateMachine.Restore prepareRestore(SnapshotInfo snapshot, StateMachine machine) throws IOException {
+        try (InputStream in = disk.read(snapshot.getFile())) {
+            skipVersion(snapshot, in);
+            return machine.prepareRestore(in);
+        }
+    }
+
+    private static void skipVersion(SnapshotInfo snapshot, InputStream in) throws IOException {
+        int version = in.read();
+        if (version != VERSION) {
+            throw new IOException(snapshot.getFile() + " has format " + version + ", not " + VERSION);
         }
     }
 

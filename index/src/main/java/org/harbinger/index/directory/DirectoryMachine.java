@@ -124,28 +124,40 @@ public final class DirectoryMachine implements StateMachine {
 
     @Override
     public void restore(InputStream in) throws IOException {
+        prepareRestore(in).finish();
+    }
+
+    @Override
+    public Restore prepareRestore(InputStream in) throws IOException {
         if (in.read() != FORMAT) {
             throw new IOException("a directory snapshot from a later version of Harbinger");
         }
-        table = new DirectoryTable();
-        unknown = new UnknownIds();
-        shares = new ShareTable();
-        fences.clear();
+        DirectoryTable newTable = new DirectoryTable();
+        UnknownIds newUnknown = new UnknownIds();
+        ShareTable newShares = new ShareTable();
+        Map<String, KindFence> newFences = new TreeMap<>();
         CodedInputStream coded = CodedInputStream.newInstance(in);
         while (!coded.isAtEnd()) {
             Row row = coded.readMessage(Row.parser(), ExtensionRegistryLite.getEmptyRegistry());
             if (row.hasFence()) {
-                fences.put(row.getFence().getKind(), row.getFence());
+                newFences.put(row.getFence().getKind(), row.getFence());
             } else if (row.hasShares()) {
-                shares.restore(row.getShares());
+                newShares.restore(row.getShares());
             } else if (row.getUnknown()) {
-                unknown.restore(row);
+                newUnknown.restore(row);
             } else {
-                table.append(row);
+                newTable.append(row);
             }
         }
-        table.indexAll();
-        heapBytes = table.heapBytes() + shares.heapBytes();
+        newTable.indexAll();
+        return () -> {
+            table = newTable;
+            unknown = newUnknown;
+            shares = newShares;
+            fences.clear();
+            fences.putAll(newFences);
+            heapBytes = table.heapBytes() + shares.heapBytes();
+        };
     }
 
     Rows read(DirectoryRead read) {

@@ -5,7 +5,7 @@ import org.harbinger.api.Range;
 import org.harbinger.index.calls.Futures;
 
 /**
- * Makes each sensor's first forecast in the background, for a state that has just been built from an image. That forecast runs the
+ * Makes each sensor's first forecast in the background, for a state that has just been built from an image or given many models. That forecast runs the
  * neural network and keeps its curve, so it costs four times as much as a later one. Otherwise the first searches would pay for
  * thousands of them each.
  */

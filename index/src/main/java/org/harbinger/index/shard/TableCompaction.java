@@ -38,6 +38,7 @@ final class TableCompaction {
     private long rebuildWritableToCell;
     private int slotsWhenBuilt;
     private long changedNanos;
+    private int modelsSincePriming;
 
     /** Departure records up to this change may go, and the table has this many. */
     private long expiredChange;
@@ -55,6 +56,7 @@ final class TableCompaction {
         if (!command.hasContacts() && !command.hasObserve()) {
             changedNanos = context.clock().monotonicNanos();
         }
+        modelsSincePriming += command.getUploadModels().getRowsCount();
         if (rebuild == null || state == null) {
             return;
         }
@@ -89,6 +91,10 @@ final class TableCompaction {
         boolean quiet = nowNanos - changedNanos >= QUIET_NANOS;
         if (quiet) {
             table.indexAll();
+        }
+        if (quiet && modelsSincePriming > table.slots() / 8) {
+            modelsSincePriming = 0;
+            ForecastPriming.start(context, state);
         }
         boolean grown = table.slots() - slotsWhenBuilt > Math.max(LEAST_NEW_SLOTS, slotsWhenBuilt / 8);
         if ((expiredSlots >= worthFreeing || (quiet && grown)) && rebuild == null && context.beginCompaction()) {
