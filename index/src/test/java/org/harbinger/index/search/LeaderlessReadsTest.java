@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -116,6 +117,17 @@ class LeaderlessReadsTest {
     }
 
     @Test
+    void everyReplicaHasABulkLoadFromTheMomentThatItIsAcknowledged() {
+        cluster.await(cluster.node(leader).registry().putAll(bulk()));
+        cutLeaderOffOnce(() -> true);
+
+        for (String follower : followers) {
+            assertThat(TestCluster.ids(cluster.search(follower, TestCluster.nearby())))
+                    .hasSize(sensors.size() + bulk().size());
+        }
+    }
+
+    @Test
     void aCursorOutlivesARegistrationElsewhereThatOnlyItsServerHasApplied() {
         Sensor far = Sensor.of("far", TestCluster.KIND, TestCluster.GATEWAYS.getFirst(), 40, 10);
         var _ = cluster.node(leader).registry().putAll(List.of(far));
@@ -170,6 +182,13 @@ class LeaderlessReadsTest {
         cluster.sim.network().heal();
         cluster.runSeconds(1);
         assertThat(cluster.node(leader).isCutOff()).isFalse();
+    }
+
+    private static List<Sensor> bulk() {
+        Random random = new Random(1);
+        return IntStream.range(0, 100)
+                .mapToObj(n -> TestCluster.sensor("new" + n, random))
+                .toList();
     }
 
     private void cutLeaderOffOnce(BooleanSupplier condition) {
