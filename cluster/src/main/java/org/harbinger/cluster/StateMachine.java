@@ -38,6 +38,14 @@ public interface StateMachine {
         return () -> restore(new ByteArrayInputStream(bytes));
     }
 
+    /**
+     * Takes over the state of this group's last machine on this server, which has been closed, and says whether it did. If so, the
+     * snapshot and the commands that the state covers are skipped. Only an empty machine is asked.
+     */
+    default boolean inherit(StateMachine closed) {
+        return false;
+    }
+
     /** Called with true once this replica leads and has applied every earlier entry, and with false when it stops. */
     default void leadershipChanged(boolean leading) {}
 

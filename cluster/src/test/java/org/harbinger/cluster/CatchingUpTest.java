@@ -20,6 +20,8 @@ class CatchingUpTest {
         cluster.simulation.runFor(Duration.ofSeconds(20));
         leader = cluster.leader(GROUP).orElseThrow();
         absent = leader.equals("c") ? "b" : "c";
+        write();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
         cluster.machine(absent).pause();
         cluster.simulation.runFor(Duration.ofSeconds(1));
     }
@@ -35,13 +37,33 @@ class CatchingUpTest {
 
     @Test
     void aSnapshotIsReadOffTheLoop() {
-        writeUntilSnapshot();
+        while (written < 600) {
+            write();
+        }
         cluster.simulation.runFor(Duration.ofSeconds(5));
-        cluster.machine(absent).resume();
-        cluster.simulation.runFor(Duration.ofSeconds(5));
+        takeBack();
 
         assertThat(cluster.read(absent, GROUP)).isEqualTo(written);
         assertThat(cluster.register(absent, GROUP).preparedRestores).isOne();
+    }
+
+    @Test
+    void aVoterThatWasDroppedGoesOnFromItsState() {
+        Register before = cluster.register(absent, GROUP);
+        write();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        takeBack();
+
+        assertThat(cluster.read(absent, GROUP)).isEqualTo(written);
+        Register after = cluster.register(absent, GROUP);
+        assertThat(after).isNotSameAs(before);
+        assertThat(after.commands).as("only the write that it missed").isOne();
+        assertThat(after.history).isEqualTo(cluster.register(leader, GROUP).history);
+    }
+
+    private void takeBack() {
+        cluster.machine(absent).resume();
+        cluster.place(leader, GROUP, "a", "b", "c");
     }
 
     private void writeUntilSnapshot() {

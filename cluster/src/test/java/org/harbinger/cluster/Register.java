@@ -33,6 +33,7 @@ final class Register implements StateMachine {
     boolean leading;
     int snapshots;
     int preparedRestores;
+    int commands;
 
     Register(long group, Observer observer) {
         this.group = group;
@@ -58,6 +59,7 @@ final class Register implements StateMachine {
         long hash = (history + written) * 0x9E3779B97F4A7C15L + index;
         value = highest;
         history = hash;
+        commands++;
         observer.applied(group, index, hash);
         return write(highest, 0);
     }
@@ -94,6 +96,13 @@ final class Register implements StateMachine {
             preparedRestores++;
             rest.finish();
         };
+    }
+
+    @Override
+    public boolean inherit(StateMachine closed) {
+        value = ((Register) closed).value;
+        history = ((Register) closed).history;
+        return true;
     }
 
     @Override

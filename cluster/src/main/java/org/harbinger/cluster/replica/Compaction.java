@@ -77,6 +77,7 @@ final class Compaction {
                 write(unwritten);
             }
         } else if (isDue(ticksSince)
+                && replica.driver.isAt(replica.core.state.lastApplied())
                 && replica.core.state.lastApplied() > replica.core.state.log().snapshotIndex()) {
             snapshot(replica.core.state.lastApplied());
         }
@@ -95,13 +96,17 @@ final class Compaction {
             limitBytes = Math.max(2 * limitBytes, store.snapshot().getSizeBytes());
         }
         // A server that is away for a few seconds should find the entries that it missed, and not need the whole state.
-        if (store.tailBytes() >= limitBytes
-                && replica.core.isLeader()
-                && !replica.core.otherVoters().stream().allMatch(replica.followers::keepsUp)) {
+        if (store.tailBytes() >= limitBytes && replica.core.isLeader() && isAnyAway()) {
             limitBytes *= 2;
         }
         // A new snapshot would delete the one that a follower is fetching.
         return store.tailBytes() >= limitBytes && !replica.followers.isAnyFetching();
+    }
+
+    /** A voter that stays silent is dropped, and then leaves the group short of one. */
+    private boolean isAnyAway() {
+        return !replica.core.latest().isFull()
+                || !replica.core.otherVoters().stream().allMatch(replica.followers::keepsUp);
     }
 
     /**

@@ -30,6 +30,10 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     private volatile int leadingTerm;
     private volatile @Nullable Prepared prepared;
     private int commandVersion;
+    /** The machine has inherited the effects of all entries up to this one, so it may be ahead of what Raft has applied. */
+    private long inheritedIndex;
+
+    private boolean inheritanceDiscarded;
 
     MachineDriver(Replica replica, StateMachine machine) {
         this.replica = replica;
@@ -86,6 +90,27 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         return guarded(machine::snapshot);
     }
 
+    /** Goes on with the state of a closed replica that had the same log, to save building it again. Call it before Raft starts. */
+    void inheritFrom(Replica closed) {
+        long index = Math.max(closed.core.state.lastApplied(), closed.driver.inheritedIndex);
+        // A snapshot at a multiple of this cannot be put off, and would capture a later state than its index says.
+        int period = machine.maxTailEntries();
+        if (index / period == replica.store.snapshot().getIndex() / period
+                && guarded(() -> machine.inherit(closed.driver.machine))) {
+            inheritedIndex = index;
+        }
+    }
+
+    /** Whether the machine's state is that of exactly the entries up to {@code index}, which Raft has applied. */
+    boolean isAt(long index) {
+        return index >= inheritedIndex;
+    }
+
+    /** Raft is cutting its log. If inherited entries go, the leader's snapshot must come before anything more is applied. */
+    void noteDiscardedFrom(long index) {
+        inheritanceDiscarded |= index <= inheritedIndex;
+    }
+
     /** Reads a fetched snapshot in the background, so that installing it will not hold up the other groups of the loop. Thread-safe. */
     CompletableFuture<Void> prepareRestore(SnapshotInfo snapshot) {
         return CompletableFuture.runAsync(
@@ -123,11 +148,21 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     @Override
     public Object runOperation(long index, Object operation) {
         noteStepDown();
+        if (inheritanceDiscarded) {
+            // Only the loss of a majority's disks replaces committed entries. The next process builds the state from
+            // the log.
+            replica.server
+                    .host()
+                    .halt(
+                            "group " + replica.id() + " has lost an entry that was applied here",
+                            new IllegalStateException());
+        }
         replica.reads.beforeApply();
         EntryHolder holder = (EntryHolder) operation;
         holder.forgetKeys();
         Entry entry = holder.entry();
-        ByteString result = entry.hasCommand() ? guarded(() -> apply(index, entry)) : ByteString.EMPTY;
+        ByteString result =
+                entry.hasCommand() && index > inheritedIndex ? guarded(() -> apply(index, entry)) : ByteString.EMPTY;
         replica.compaction.applied(index);
         return result;
     }
@@ -147,13 +182,16 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
     public void installSnapshot(long index, List<Object> chunks) {
         noteStepDown();
         SnapshotInfo snapshot = (SnapshotInfo) chunks.getFirst();
-        if (!snapshot.getFile().isEmpty()) {
+        boolean fromLeader = index > replica.store.snapshot().getIndex();
+        if (!snapshot.getFile().isEmpty() && (fromLeader || inheritedIndex == 0)) {
+            inheritedIndex = 0;
+            inheritanceDiscarded = false;
             guarded(() -> {
                 restore(snapshot);
                 return machine;
             });
         }
-        if (index > replica.store.snapshot().getIndex()) {
+        if (fromLeader) {
             replica.store.install(snapshot);
         }
     }

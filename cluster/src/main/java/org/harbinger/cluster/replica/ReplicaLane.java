@@ -155,10 +155,14 @@ final class ReplicaLane {
     }
 
     private void start(Checkpoint checkpoint, boolean write, Survey.@Nullable Bar bar) {
+        start(checkpoint, write, bar, null);
+    }
+
+    private void start(Checkpoint checkpoint, boolean write, Survey.@Nullable Bar bar, @Nullable Replica sameLog) {
         if (closed) {
             return;
         }
-        Replica replica = new Replica(server, this, checkpoint);
+        Replica replica = new Replica(server, this, checkpoint, sameLog);
         if (write) {
             replica.store.checkpoint();
         }
@@ -212,7 +216,8 @@ final class ReplicaLane {
         } else if (in.getGeneration() == existing.generation() && isLaterSeat(in.getToId(), existing)) {
             Checkpoint.Builder contents = existing.store.contents().toBuilder();
             contents.getStateBuilder().setMemberId(in.getToId()).setIncomplete(true);
-            restart(existing, contents.build(), null);
+            remove(existing);
+            start(contents.build(), true, null, in.getToId() > existing.core.state.lastApplied() ? existing : null);
         }
         return replicas.get(in.getGroup());
     }

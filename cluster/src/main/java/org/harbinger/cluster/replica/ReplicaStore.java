@@ -241,6 +241,7 @@ final class ReplicaStore implements RaftStore {
     /** Writes nothing: the run or the snapshot that always follows replaces these entries in one record. */
     @Override
     public void truncateLogEntriesFrom(long index) {
+        replica.driver.noteDiscardedFrom(index);
         remove((int) (index - snapshot().getIndex() - 1), tail.size());
     }
 

@@ -129,35 +129,41 @@ public final class DirectoryMachine implements StateMachine {
 
     @Override
     public Restore prepareRestore(InputStream in) throws IOException {
+        DirectoryMachine loaded = new DirectoryMachine();
+        loaded.load(in);
+        return () -> inherit(loaded);
+    }
+
+    @Override
+    public boolean inherit(StateMachine closed) {
+        DirectoryMachine other = (DirectoryMachine) closed;
+        table = other.table;
+        unknown = other.unknown;
+        shares = other.shares;
+        fences.clear();
+        fences.putAll(other.fences);
+        heapBytes = table.heapBytes() + shares.heapBytes();
+        return true;
+    }
+
+    private void load(InputStream in) throws IOException {
         if (in.read() != FORMAT) {
             throw new IOException("a directory snapshot from a later version of Harbinger");
         }
-        DirectoryTable newTable = new DirectoryTable();
-        UnknownIds newUnknown = new UnknownIds();
-        ShareTable newShares = new ShareTable();
-        Map<String, KindFence> newFences = new TreeMap<>();
         CodedInputStream coded = CodedInputStream.newInstance(in);
         while (!coded.isAtEnd()) {
             Row row = coded.readMessage(Row.parser(), ExtensionRegistryLite.getEmptyRegistry());
             if (row.hasFence()) {
-                newFences.put(row.getFence().getKind(), row.getFence());
+                fences.put(row.getFence().getKind(), row.getFence());
             } else if (row.hasShares()) {
-                newShares.restore(row.getShares());
+                shares.restore(row.getShares());
             } else if (row.getUnknown()) {
-                newUnknown.restore(row);
+                unknown.restore(row);
             } else {
-                newTable.append(row);
+                table.append(row);
             }
         }
-        newTable.indexAll();
-        return () -> {
-            table = newTable;
-            unknown = newUnknown;
-            shares = newShares;
-            fences.clear();
-            fences.putAll(newFences);
-            heapBytes = table.heapBytes() + shares.heapBytes();
-        };
+        table.indexAll();
     }
 
     Rows read(DirectoryRead read) {

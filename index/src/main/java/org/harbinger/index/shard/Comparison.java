@@ -75,9 +75,13 @@ final class Comparison {
         unlogged.addAll(take(state, compare));
     }
 
+    boolean isOver(ShardState state) {
+        return state.compared && unlogged.isEmpty();
+    }
+
     /** Housekeeping, once a second. */
     void tend(ShardState state) {
-        if (busy || state.table.slots() == 0 || !group.isSound() || (state.compared && unlogged.isEmpty())) {
+        if (busy || state.table.slots() == 0 || !group.isSound() || isOver(state)) {
             return;
         }
         SensorTable table = state.table;
