@@ -39,3 +39,23 @@ But the held calls then reached their limits together, the stall came 10 s later
 - Nor was the time to load two million sensors beside queries, which pacing can only lengthen.
 - The pacer sees only its own server's queries, though a slice also costs the other replicas.
 - The next things to try are carrying cached forecasts over when a shard is rebuilt, and making a new sensor's first forecast in the background.
+
+## At full size, with warm servers
+
+We registered two million sensors beside 3,000 queries a second, on three warm servers of four cores. Each search noted how long it waited for its replica's proof and for its turn.
+
+We were sure that the proofs were to blame, since nearly every area has an unapplied registration during a load. So we let searches pass new sensors until a second, empty entry confirmed them. That needs no clock: the confirmation
+touches the whole shard on a replica that lacks the first entry. It passed 30 burn seeds with every new sensor placed that way. One run each:
+
+| | Searches wait | Searches pass |
+|---|--:|--:|
+| No-wait searches | 76,955 | 67,233 |
+| Of those, waited over 15 ms for a proof | 88 | 45 |
+| Waited over 15 ms for their turn | 91 | 30 |
+| p99 over the whole load, ms | 37 | 43 |
+| Median of the p99s of each 3 s, ms | 30 | 24 |
+
+The second run used plain HTTP and the first the Java client. Either way about one search in a thousand waited long for a proof, so the guess was wrong. The design (7b9737e8) was taken out again, since it let one server list a sensor that the next did not.
+
+The servers' own waits explained under a quarter of the slow searches. The trial wrote each batch's JSON on the loop that also sends its searches, and searches are timed from when they were due. It now writes that in the background.
+The first 6 s, with a p99 of 90 to 190 ms, also had almost no long waits on the servers. The load's own process is cold then.
