@@ -33,10 +33,11 @@ We found it only when a test for another fix failed with "waiting to be taken ba
 | A leader keeps twice the usual log while a voter is behind or missing. | A busy shard takes a snapshot about once a minute, so even a short absence would otherwise cost a copy of many shards. |
 | A fetched snapshot is read in the background (`prepareRestore`). | Moves and long absences still copy shards, and each held its loop for 80 ms or more. |
 
-An inherited state is ahead of what Raft has applied for a moment. That needs three rules.
+An inherited state is ahead of what Raft has applied for a moment. That needs four rules.
 
 - No snapshot is taken until Raft has caught up with it.
 - A replica that inherits from one that was itself still ahead must skip as far as that one would have.
+- A leader's snapshot may be older than the inherited state, so even an empty one must replace it. An independent reading found that.
 - If Raft discards an inherited entry, the leader's snapshot must come before anything more is applied. Otherwise the process halts, and the next one builds its state from the log. Our first version halted at the discard itself.
   But MicroRaft also discards all that it does not yet know to be committed whenever it installs a snapshot. `CatchingUpTest` failed on that only once its absent server had missed more than 256 entries.
 

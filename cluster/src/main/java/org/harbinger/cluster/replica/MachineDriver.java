@@ -95,7 +95,8 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         long index = Math.max(closed.core.state.lastApplied(), closed.driver.inheritedIndex);
         // A snapshot at a multiple of this cannot be put off, and would capture a later state than its index says.
         int period = machine.maxTailEntries();
-        if (index / period == replica.store.snapshot().getIndex() / period
+        if (!closed.driver.inheritanceDiscarded
+                && index / period == replica.store.snapshot().getIndex() / period
                 && guarded(() -> machine.inherit(closed.driver.machine))) {
             inheritedIndex = index;
         }
@@ -103,7 +104,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
 
     /** Whether the machine's state is that of exactly the entries up to {@code index}, which Raft has applied. */
     boolean isAt(long index) {
-        return index >= inheritedIndex;
+        return index >= inheritedIndex && !inheritanceDiscarded;
     }
 
     /** Raft is cutting its log. If inherited entries go, the leader's snapshot must come before anything more is applied. */
