@@ -91,6 +91,8 @@ and the cork took only three of those. We did not find out what the rest are. Ro
 
 ## Next
 
+[sharing-packets.md](sharing-packets.md) went on from this list.
+
 1. Count the network thread's wake-ups by the service of the frame. It is ten times its floor.
 2. Have leaders pass on the slots that a sample listed, so that followers need not search again (0.04).
 3. Let the optimising compiler have the plumbing once a server is warm. Its calls through interfaces alone (`itable stub`) are 4% of the background work; see [warm-up.md](warm-up.md) for why it is held back.

@@ -133,4 +133,4 @@ Cores leave out the compilers, and the 0.2 of an idle cluster. With 5,000 a requ
 - A fixed pause between waves was rejected. It would slow a client that sends one request after another, and has nothing to merge.
 - A cache of each sensor's shard was not built. The directory's reads were about 1% of the samples, except for single readings.
 
-Not measured: 20,000 a second beside the queries of `harborline-peak`, with two million sensors. That needs twelve idle cores.
+Not measured: 20,000 a second beside the queries of `harborline-peak`, with two million sensors. That needs twelve idle cores, and was [done later](sharing-packets.md#pushes).
