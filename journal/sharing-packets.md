@@ -59,6 +59,10 @@ Replays of a quarter of `harborline-day` (10,000 sensors) for three hours from 0
 
 On real servers that median was 0 to 44 ms higher afterwards. But with full gateways it is unstable: one build gave 388 ms and 458 at one rate, and its variant with one loop gave 816.
 
+`LongGatewayOutageTest` began to fail with these changes, at 1.39 times the usual reads against a limit of 1.25. It has one server, so we suspected the planner's new timing. That was wrong.
+On later code the test passes with that timing, and fails without it. In the old code too, one hour's reads range from 4 to 11 a dock with no outage, as the price wanders.
+So the test's verdict follows any change of timing. We left the test as it is. Our few runs cannot rule out a small real effect of the outage.
+
 ## Where the rest goes
 
 The loops' 1.19 cores at 12,000 a second had 0.31 of planning, of which 0.14 was the study of demand, and 0.19 of asks, proposals and the followers' study. The rest was applying and Raft.
