@@ -189,6 +189,9 @@ final class ClientLane {
     /**
      * The least busy holder, unless it is crowded, as in a herd. The overflow goes to the servers that follow the first holder in the
      * list, so that all clients choose the same few, and the holders need not open a connection to every server.
+     *
+     * <p>A holder that has just come back is spared only by a server that has not. After a power cut all are cold, and
+     * passing searches between them would double their work.
      */
     private @Nullable ServerLink pickNear(List<ServerLink> excluded, int[] near, long nowNanos) {
         if (near.length == 0) {
@@ -197,17 +200,24 @@ final class ClientLane {
         int crowd = overflows ? 2 * caller.callsUnderWay() / links.size() + CROWD_SURPLUS : Integer.MAX_VALUE;
         int first = random().nextInt(near.length);
         ServerLink best = null;
+        ServerLink cold = null;
         for (int i = 0; i < near.length; i++) {
             ServerLink link = links.get(near[(first + i) % near.length]);
             if (isOpen(link, excluded, best == null ? crowd : best.underWay(), nowNanos)) {
                 best = link;
+            } else if (link.isCold(nowNanos)
+                    && !link.isDown()
+                    && !excluded.contains(link)
+                    && (cold == null || link.underWay() < cold.underWay())) {
+                cold = link;
             }
         }
         for (int i = 0; best == null && i < links.size(); i++) {
             ServerLink link = links.get((near[0] + i) % links.size());
-            best = isOpen(link, excluded, crowd, nowNanos) ? link : null;
+            boolean helps = cold == null || !link.isCold(nowNanos);
+            best = helps && isOpen(link, excluded, crowd, nowNanos) ? link : null;
         }
-        return best;
+        return best == null ? cold : best;
     }
 
     private static boolean isOpen(ServerLink link, List<ServerLink> excluded, int crowd, long nowNanos) {

@@ -113,7 +113,7 @@ public abstract class Link {
     }
 
     /** Whether it is back from an absence that was too long to be the stall of an overloaded server. */
-    final boolean isCold(long nowNanos) {
+    public final boolean isCold(long nowNanos) {
         return isRampingUp(nowNanos) && rampNanos >= COLD_RAMP_NANOS;
     }
 
