@@ -19,6 +19,7 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.GroupReads;
+import org.harbinger.index.calls.PacedWhileFailing;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.wire.Change;
@@ -39,9 +40,12 @@ public final class MetadataCache {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
     private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
     private static final long SAVE_DELAY_NANOS = 500_000_000;
+    /** Keeps all servers together to 250 retries a second. */
+    private static final long RETRY_GAP_PER_SERVER_NANOS = 4_000_000;
 
     private final Host host;
     private final Loop loop;
+    private final PacedWhileFailing<Topology> refreshes;
     private final Rpc rpc;
     private final Replicas replicas;
     private final MetadataFile file;
@@ -58,6 +62,7 @@ public final class MetadataCache {
     public MetadataCache(Host host, Rpc rpc, Replicas replicas) throws IOException {
         this.host = host;
         this.loop = host.loops().getFirst();
+        this.refreshes = new PacedWhileFailing<>(loop, this::retryGapNanos, this::read);
         this.rpc = rpc;
         this.replicas = replicas;
         this.file = new MetadataFile(host.disk());
@@ -129,6 +134,15 @@ public final class MetadataCache {
 
     /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
     public CompletableFuture<Topology> refresh() {
+        return refreshes.get();
+    }
+
+    /** How long to leave between questions to the metadata's voters while they have no answer, since all servers are asking then. */
+    long retryGapNanos() {
+        return RETRY_GAP_PER_SERVER_NANOS * topology.servers().size();
+    }
+
+    private CompletableFuture<Topology> read() {
         Watch since = Watch.newBuilder().setVersion(topology.version()).build();
         return reads.ask(Topology.METADATA_GROUP, hints(), since).thenApply(delta -> adopt(since, delta));
     }

@@ -245,7 +245,10 @@ public final class MetadataWatch {
                             boolean named =
                                     failure == null && !reply.getLeader().isEmpty();
                             reportedLeader = named && !reply.getLeader().equals(self.name()) ? reply.getLeader() : null;
-                            pollAfter(server.equals(reportedLeader) ? gapNanos() : SEARCH_GAP_NANOS);
+                            pollAfter(
+                                    server.equals(reportedLeader)
+                                            ? gapNanos()
+                                            : Math.max(SEARCH_GAP_NANOS, metadata.retryGapNanos()));
                         },
                         loop);
     }
