@@ -46,7 +46,7 @@ With that, 0.1% of queries were slow inside the search, and the load's p99 had n
 - **The query loops rested for 1 ms** after each look at their sockets. Without that the p50 was 0.55 to 0.73 ms in place of 1.3 to 1.9, and the query threads took 212 to 238 µs in place of 240 to 275.
   [The case for the rest](query-path.md#who-gets-a-core) had always been weak, and it is gone. Its effect on HTTP/2, where it let more answers share a write, was not measured.
 
-The moves and these two changes have not been timed in the whole city.
+[A later run](forty-thousand.md) timed the moves and these two changes together in the whole city.
 
 ## The collectors
 
