@@ -59,6 +59,9 @@ In µs of forecasting a query, in [one process](rows.md). The first two lines ar
 
 So **sliders and later times pay for the bound.** Interpolating the tails, by itself, halved the share of a scattered query that went on filling columns, from 20% to 10%, though the second profile was of a later minute.
 
+Contacts did not change measurably. Four hours of a quarter of `harborline-day`, just before and just after this work, gave 2.42 and 2.47, 2.55 and 2.54, 2.19 and 2.21, and 2.19 and 2.18 contacts a sensor-hour
+on four seeds. That is 0.5% more on average, with both signs. A fifth seed was stopped for lack of time.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |

@@ -130,6 +130,9 @@ In µs a query of the peak. A floor is the bytes that the stage must read at 4 G
   keeps a copy of the table breaks promise 5. On a calm minute the first of those was caught once or not at all, since few values cross an edge, so it has a drill of its own.
 - `lab/micro/run jcstress -t 'SearchRaces|AReadingIsNeverTorn' -m quick -sc false` saw no forbidden outcome in 2.4 million races, on x86 only.
 
+**These checks missed a wrong row.** An independent check on real servers found one in 2.4 million: a sure predicted match beside a fresh reading outside the range. A reading had arrived after the batch was copied, so the
+row had the old reading and the new forecast. Our race test had seen just that 14 times, and had listed it as acceptable.
+
 ## What is next
 
 1. **An encoder on the Vector API.** A row is one vector of 64 bytes, and a byte shuffle and a compress would replace its 33 stores. We estimate 70 instructions a row and 25 µs a query. We did not build it: the API
