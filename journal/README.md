@@ -1,0 +1,222 @@
+# The journal
+
+The journal records why Harbinger is built as it is. For what it does today, start with [the concepts](../docs/concepts.md).
+
+- **Each file in this folder** is about one decision, measurement or check. A decision's page gives the problem, the options, what was
+  measured, what failed and why we chose. This index has one line for each file.
+- **[bugs/](bugs)** has one file for each bug, named for its symptom. It says how the bug showed, its cause, and its fix or what was tried.
+- **A page describes the code at the time when it was written.** So do its line below and any figure in it. The current figures are in
+  [the results](../docs/results.md). Where a later decision took a page's place, its line says **Replaced** or **Partly replaced**.
+- **Earlier pages use names that have since changed.** Above all, "the map" there usually means the cluster metadata, and not the web page.
+  [The table at the end](#old-names) has the others.
+
+Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-read) · [storms](#storms) · [budgets and readings](#budgets-and-readings) ·
+[searches](#searches) · [query speed](#query-speed) · [background work and warm-up](#background-work-and-warm-up) · [overload and failover](#overload-and-failover) ·
+[replication](#replication) · [writes](#writes) · [recovery and upgrades](#recovery-and-upgrades) · [placement and scale](#placement-and-scale) ·
+[devices and imports](#devices-and-imports) · [tools and security](#tools-and-security) · [the lab](#the-lab) · [independent checks](#independent-checks) ·
+[figures of releases](#figures-of-releases)
+
+## Forecasts
+
+- [models](models.md): One small neural network for each kind turns a sensor's summary into a distribution. Even a much richer model would save parking bays only 1% or 2% of their contacts.
+- [neighbours](neighbours.md): The sensors of a district share one model of gradual drift and sudden shifts, in place of a storm alarm. It made small risks accurate, but saved only 1% to 3% for air and rivers.
+- [calibration](calibration.md): A slow and a quick Kalman filter correct the stated probabilities. Most cases improved, but air quality still cannot pass the calibration gate reliably.
+- [later-times](later-times.md): A search can ask about a time up to an hour ahead. A second calibrator corrects those forecasts, since simply widening them made calibration worse.
+- [any-threshold](any-threshold.md): A sketch of each sensor's distribution served any threshold from a cache. It missed its target on real servers, and its error had no bound. **Partly replaced** by [bounded-chances](bounded-chances.md).
+- [bounded-chances](bounded-chances.md): A cached probability is used only once it is shown to be within 0.04 of the full forecast. Scattered thresholds became cheaper, and sliders and later times dearer.
+- [history](history.md): The import works out whether a history holds samples or only changes. A stuck sensor keeps its probability, but is labelled unchecked.
+
+## Choosing what to read
+
+- [planner](planner.md): A sensor is read when the wrong answers that this should prevent reach a price. Letting queries wait for reads more than halved the contacts of bays. **Partly replaced** by [controller](controller.md), which sets the price.
+- [controller](controller.md): One feedback rule, steered by an estimate of errors that readings correct, took the place of 14 loops. It is simpler and can be checked, but saves no contacts.
+- [other-cities](other-cities.md): Rivers in other cities missed matches because a late reply gave way to a farther sensor, so a lone late match now keeps its place. Silent sensors are also tried less often.
+- [margins](margins.md): The margins for single hours and quiet places were setting the price, so they were narrowed. A dozen other ideas did not pay, and no part of the planner could be deleted.
+
+## Storms
+
+- [storms](storms.md): The first release raised an alarm for each district, from a probability distribution over when the front arrived. It failed on slow and small storms. **Replaced** by [neighbours](neighbours.md) and [storm-budget](storm-budget.md).
+- [storm-budget](storm-budget.md): A token bucket limits the reads of sensors that a storm has moved, which about halved the costliest minute. A small storm still costs far more than its share.
+- [storm-second-pass](storm-second-pass.md): Reads that correct a whole district now go first, and forecasts of rising rivers and emptied docks were mended. The target for rejected bays is still missed.
+
+## Budgets and readings
+
+- [ledger](ledger.md): A sensor's budget is a bucket of three reads. An exact log of its last 30 contacts gained too little for its memory and its harder proof, though [margins](margins.md) later put that gain at 3% for bays.
+- [budget-and-shard-time](budget-and-shard-time.md): Every replica checks every charge, so the budget does not depend on the planner, a wall clock or any one process. Shards share a gateway's capacity without an arbiter.
+- [armed-reads](armed-reads.md): A read can ask a sensor to report when its value crosses a threshold, out of half of its budget. Most of the gain needs a device that can save up reports, which stock CoAP cannot.
+- [pushed-readings](pushed-readings.md): Readings that sensors send by themselves enter the forecast at once, and cost no budget. Four pushes an hour cut our reads by over 40%.
+- [shared-devices](shared-devices.md): Sensors that share a battery divide its 30 contacts when they are registered, so no probe has to ask a second Raft group.
+- [old-evidence](old-evidence.md): A sensor whose evidence is older than `max_age_s` is read or labelled unchecked, however sure its forecast is.
+- [stays](stays.md): The time of a sensor's last move is stored by itself, so that a reading from the old place never counts at the new one.
+- [suspend](suspend.md): Any step of the wall clock is taken for a suspend of the machine. It ends every verification, and never refills a budget.
+
+## Searches
+
+- [listings-and-moves](listings-and-moves.md): A cursor pins each shard's state at the first page, so a sensor that moves during a listing appears exactly once.
+- [relaying](relaying.md): A server that lacks a query's data hands the whole query to one that has it. It gets rows back, which proved cheaper than finished JSON.
+- [shapes](shapes.md): Polygons use JTS, and routes use an index of our own. Shapes with many points run on separate threads, so they do not hold up other searches.
+- [watches](watches.md): Nearby watches share one repeated search, which returns only what has changed. That met the targets for delay and bytes, but took more CPU than polling.
+- [client-labels](client-labels.md): The clients now apply the kind's age limit when a verification runs out, and no longer show a moved sensor's new reading at its old place.
+
+## Query speed
+
+- [http-and-formats](http-and-formats.md): Answers use our own JSON writer and the client uses Netty, each for about half the CPU of the alternative. Verified rows are written last, so that their age is checked last. **Partly replaced** by [overload](overload.md) and [hedging](hedging.md).
+- [query-path](query-path.md): Queries got their own threads, the collector became Shenandoah, and waiting queries share their requests for reads. Two rebuilds gained far less than a prototype had suggested.
+- [query-stages](query-stages.md): A query was split into stages that every mode and format shares. Simpler loops saved about 8% of its time, and its fixed cost did not fall.
+- [tiles](tiles.md): The rows and JSON text of 32 neighbouring sensors were cached together, at over 100 bytes a sensor. **Replaced** by [rows](rows.md), which removed that cache.
+- [speed-after-tiles](speed-after-tiles.md): In the whole city, tiles showed no net gain, and throughput had probably fallen by about 7%.
+- [rows](rows.md): Fetching cached text from memory costs as much as writing it again, so no row is cached. That freed about 150 bytes a sensor, but the aim of 60 µs a query was missed.
+- [http-fixed-cost](http-fixed-cost.md): Replies are sent straight from the heap, and parsed request heads are cached, for a gain of 5% to 15%. A large flood of plain HTTP still collapses a server.
+- [loop-balancing](loop-balancing.md): The slowest queries were queueing on one thread while others were idle. A connection now moves to a shorter queue, and searches that may wait give way to those that may not.
+- [peers](peers.md): We compared queries for each core with Lucene, PostGIS and Valkey. Lucene was the best, and the goal of twice its rate was missed.
+
+## Background work and warm-up
+
+- [contact-path](contact-path.md): Most of a contact's CPU time went on waking threads. Batching log entries cut that, with no clear cost in contacts or errors.
+- [background-work](background-work.md): Fewer scans and log entries took the work outside queries from 1.91 cores to 1.42, against an aim of 0.5.
+- [sharing-packets](sharing-packets.md): Messages to a peer now share packets, and log records share an fsync. Background work fell by another 14% under heavy load, which is still far from the aim.
+- [bulk-loads-and-queries](bulk-loads-and-queries.md): A registration holds up only the searches near it, and a bulk load pauses while searches queue. The target for latency during a load is still missed.
+- [warm-up](warm-up.md): The optimising compiler took half of a new server's CPU, so it is limited outside the query path. [starting-warm](starting-warm.md) went further.
+- [starting-warm](starting-warm.md): Before it takes traffic, a server runs searches on a made-up cluster inside its own process, so that its code is compiled. It skips this when the cluster needs it at once.
+- [catching-up](catching-up.md): A server that had been away for over 5 s used to load all its replicas again. They now keep the state that they have in memory.
+
+## Overload and failover
+
+- [overload](overload.md): One fair queue shares a server's time between apps, and tells a short burst from an overload. Echoes between servers show when the network is full.
+- [request-memory](request-memory.md): All requests draw on one budget of bytes, a quarter of the heap, in place of separate limits that multiplied.
+- [clients](clients.md): The Java client uses HTTP/2, and all its retries share one budget, so that it does not make an overload worse. **Partly replaced** by [hedging](hedging.md) and [reads-without-a-leader](reads-without-a-leader.md).
+- [collapse](collapse.md): A stall outlived its cause because the client sent more searches than it could read answers. It now paces itself, and servers no longer take a short burst for an overload. **Partly replaced** by [http-fixed-cost](http-fixed-cost.md), for refusals.
+- [failover](failover.md): A stopping server hands over its groups first, and a restarted one gets its traffic back gradually. **Partly replaced** by [reads-without-a-leader](reads-without-a-leader.md), which removed its rules for waiting on a silent leader.
+- [hedging](hedging.md): A client asks a second server once a request is late by the latency that it has measured. In one run, no search through our clients then failed after a kill, a cut or a pause.
+
+## Replication
+
+- [runtime](runtime.md): A connection counts as dead when data gets no receipt, so idle connections need no pings. **Partly replaced** by [credentials](credentials.md), for certificates, and by [suspend](suspend.md), for clocks.
+- [replication-and-storage](replication-and-storage.md): All of a server's Raft groups share one segmented log, under MicroRaft. RocksDB lost mainly because it cannot run on the simulated disk.
+- [restart-gate](restart-gate.md): A restarted replica may have an old disk, so it cannot vote until it has learnt how much it may have forgotten. **Partly replaced** by [five-voters](five-voters.md), which corrects its claim about groups of five.
+- [staying-pair](staying-pair.md): While a replica moved within a zone, the two replicas that stayed could decide alone. **Replaced** by joint consensus, in [five-voters](five-voters.md).
+- [five-voters](five-voters.md): Groups have up to five voters, and change members by joint consensus. They outlive two failures, for half as much heap again and nearly twice the disk.
+- [consistent-reads](consistent-reads.md): Any replica may answer a search, once it holds a lease or the leader has confirmed that it is current. Leases were first rejected, and built once confirmations were most of the latency.
+- [reads-without-a-leader](reads-without-a-leader.md): A replica can also prove that it is current by asking a majority, so answers stay complete during an election.
+
+## Writes
+
+- [directory](directory.md): The server that takes a registration carries it out, in steps that any other can finish. The directory of ids takes 40 bytes a sensor.
+- [write-order](write-order.md): Version 0.2.0 ordered writes by their arrival at a server, so one that a proxy held back could undo a later one. **Replaced** by [write-tickets](write-tickets.md).
+- [write-tickets](write-tickets.md): A client takes a rising number before each write, and a write with a lower number cannot undo one with a higher.
+- [abandoned-deletions](abandoned-deletions.md): If a request to delete a kind or a gateway stops half way, the metadata leader finishes it.
+
+## Recovery and upgrades
+
+- [cluster-identity](cluster-identity.md): Every message between servers carries four numbers, which turn away other clusters, second processes of one name, and folders that a recovery left behind.
+- [creating-a-cluster](creating-a-cluster.md): A server without seeds creates a cluster only on the operator's one-off request, so a rebuilt machine cannot start a second one.
+- [recovery-as-a-state](recovery-as-a-state.md): A forced recovery is recorded in the metadata with a rising epoch, so an interrupted one cannot leave a half-repaired cluster serving. **Partly replaced** by [local-recovery](local-recovery.md).
+- [local-recovery](local-recovery.md): Recovering a shard closes only its own area and sensors. The rest of the cluster goes on with complete answers and writes.
+- [waiting-after-a-power-cut](waiting-after-a-power-cut.md): After a power cut, the cluster waited for every server that had ever held the metadata. **Replaced** by [control-seats](control-seats.md), except on three servers or fewer.
+- [control-seats](control-seats.md): The metadata's voters decide whether a cluster goes on after a power cut, so one dead server no longer stops it. In return, servers that a recovery from a minority left behind can start again by themselves.
+- [generations](generations.md): Clients and gateways refuse those old servers once they have seen the recovered cluster's higher number. One that has seen only the old cluster is not protected.
+- [what-a-backup-covers](what-a-backup-covers.md): A mark in the metadata shows whether any sensor was added after a backup. Only a backup with that mark can make up for a loss of unknown sensors.
+- [rolling-upgrades](rolling-upgrades.md): Messages, log entries and folders carry a cluster version, so servers can be upgraded one at a time, and put back until the operator finalizes.
+
+## Placement and scale
+
+- [placement](placement.md): The metadata leader alone plans splits and moves, and keeps neighbouring shards on the same servers. **Partly replaced** by [desired-placement](desired-placement.md) and [recovery-as-a-state](recovery-as-a-state.md).
+- [desired-placement](desired-placement.md): The balancer works out a whole layout in the background, and copies only the difference. Growth now copies about the least that it can.
+- [splits-in-pieces](splits-in-pieces.md): A split sends half of a shard through the new shard's log, in pieces whose size adapts to the link.
+- [scale](scale.md): Runs on many machines showed that packets and hot places limit a cluster before its cores do. The promises held on 150 machines, and a run on 1,000 ended without a verdict.
+- [thousand-machines](thousand-machines.md): On 600 simulated servers and 400 gateways, two scenarios with eleven faults each broke no promise.
+- [costs-that-grow](costs-that-grow.md): Several costs that grew with the cluster were cut, and 1,000 simulated servers came back from a power cut by themselves. On real servers, growth under load still cost answers while the new ones were cold.
+- [scaling-curve](scaling-curve.md): Through the Java client, a query costs no more CPU on 24 servers than on 3. The highest rate that each server answered in full did fall.
+- [spread-rehearsal](spread-rehearsal.md): The questions for smaller runs on one-core servers, before one on 1,000 machines. It has no results yet.
+
+## Devices and imports
+
+- [declared-replies](declared-replies.md): The gateway reads a device's reply only as the device list declares, and names any reply that it cannot use. Guessing from words had been wrong in both directions.
+- [mqtt-bridge](mqtt-bridge.md): The MQTT bridge stores nothing, and acknowledges a message only once the cluster has saved it. None of 20,000 messages was lost through kills and outages.
+- [gbfs-feeds](gbfs-feeds.md): A bike station's count is dated by its own last report, and not by the download, so a frozen feed does not look fresh.
+- [import](import.md): An import checks the whole file before it sends anything, and running it again does not undo the operator's changes. **Partly replaced** by [declared-imports](declared-imports.md).
+- [declared-imports](declared-imports.md): An import goes by cells, headers and options, and asks when a file leaves a doubt. Its guesses from titles and comments had refused many ordinary files.
+
+## Tools and security
+
+- [credentials](credentials.md): Certificates can be replaced and revoked through files that running processes read again, which works without a majority.
+- [operators-view](operators-view.md): Usage is counted in each leader's memory, and only the metadata leader exports the cluster's health. Bulk writes and links to next pages now work behind ordinary proxies.
+- [map-page](map-page.md): The map page needs neither the operator's token nor the internet.
+- [gis-and-generated-clients](gis-and-generated-clients.md): GIS tools get layers by OGC API - Features, from the ordinary query path. The API was also changed so that a generated Python client works.
+
+## The lab
+
+- [field](field.md): A simulated sensor's value is a function of the seed and the time, so hundreds of processes agree on it without sharing any state.
+- [simulation](simulation.md): One thread and one seed play a whole cluster with its faults, so any failure can be repeated. It found two ways to lose data, among other bugs.
+- [burn-faults](burn-faults.md): The random fault test gained 13 kinds of fault and more cluster sizes, because it had passed a release with over a hundred bugs. It lists the runs and their false alarms.
+- [oracles](oracles.md): That test now also checks labels, ages, every field, the agreement of replicas and the servers' logs. Those checks found several more bugs.
+- [limits-on-a-real-server](limits-on-a-real-server.md): The documented limits are tested on a real server process, by holding its threads or its clock, since a flood reaches them only on some machines.
+- [lab](lab.md): A load writes down what it saw, and one checker judges that afterwards, so checking does not slow the run that is being timed.
+- [judging](judging.md): The lab had passed runs with wrong answers. It now gives the poller the same queries as the product, times each sudden change, and fails a check that has too few cases.
+- [baselines](baselines.md): The rival policies are tuned on the very run that scores them, and were made stronger wherever that was cheap. The best without a forecast needs 4.8 contacts for each sensor and hour.
+- [contacts.svg](contacts.svg): A plot of errors against contacts for each of those policies and an early planner.
+
+## Independent checks
+
+- [first-use](first-use.md): Using the release from the manual alone showed about a dozen faults, such as a write that undid a pause. They were fixed.
+- [review](review.md): Three readings of the code found swallowed exceptions and wrong assumptions about libraries, but no state that was changed from the wrong thread.
+- [interfaces](interfaces.md): Checking libraries and formats against their sources found six mismatches. Timing every interface found one cost that grew faster than its input. All were fixed.
+- [outside-check](outside-check.md): Six checks judged real processes with a second client and checker, written from the manual. In the last, none of the five promises was broken. [promise-check](promise-check.md) continues them.
+- [promise-check](promise-check.md): Every run of the check that holds real processes to the manual's promises under faults, with what each violation was traced to.
+- [testers](testers.md): Three bug hunts on real processes, of which the third still found bugs in every part. It lists the leads that nobody had followed.
+- [five-voters-check](five-voters-check.md): A check of five voters found two ways to lose an acknowledged write. Both are fixed.
+- [checking-quorum-reads-and-tiles](checking-quorum-reads-and-tiles.md): A check of the new read path found three bugs, which are fixed, and the errors that led to [bounded-chances](bounded-chances.md).
+- [upgrade-to-0.2.0](upgrade-to-0.2.0.md): Real clusters of both earlier releases came through the upgrade to 0.2.0 with every sensor and acknowledged write.
+- [tests-that-met](tests-that-met.md): Four tests failed when separate fixes were merged. One showed a bug, and three were wrong and were replaced.
+- [changed-tests](changed-tests.md): A review of the tests that changed after 0.2.0. Several had become weaker, and it says which of those have been mended.
+
+## Figures of releases
+
+- [baseline](baseline.md): The first whole run with two million sensors broke no promise, and answered 824 queries for each core-second. It missed the bounds on latency by far.
+- [first-release](first-release.md): All the figures of the first release. It made a tenth of the contacts of polling, but missed the target of half those of the best baseline.
+- [cost-of-the-fixes](cost-of-the-fixes.md): The fixes that went into 0.2.0 cost 18% in speed, which was not traced to any one of them.
+- [speed-beside-0.2.0](speed-beside-0.2.0.md): The first changes after 0.2.0 answered 26% more queries for each core-second, with the same latency.
+
+## Old names
+
+Commit 954d03d2 replaced our private words with the usual ones. Stored and public names did not change, such as the files `map.cache` and `map.held`.
+
+| Earlier pages say | Today |
+|---|---|
+| The map | The cluster metadata. "The map" now means only the web page. |
+| The map's leader | The metadata leader |
+| `index.map`, and classes such as `MapAdmin`, `MapMachine` and `MapWitnesses` | `index.metadata`, `MetadataAdmin`, `MetadataMachine` and `MetadataWitnesses` |
+| A sensor's word | An observation: a reading, a report or "out of service" |
+| A leader's word | Its timestamp |
+| The operator's word | The operator's confirmation |
+| `Abdication` | `LeadershipTransfer` |
+| `Advice` | `SoftState` |
+| `Beat` | `BatchTimer` |
+| `BudgetCensus` | `BudgetTotals` |
+| `Census` | `ScopeSnapshot` |
+| `Course` | `ChangepointHypothesis` |
+| `Courses` | `ChangepointHypotheses` |
+| `Crowd` | `SwappedCoordinateCheck` |
+| `Desk` | `ModelScratch` |
+| `Door` | `ConnectionLimiter` |
+| `Doorkeeper` | `PeerAuthenticator` |
+| `forecast.Follower` | `ShiftResponse` |
+| `Gathering` | `QueryExecution` |
+| `server.http.Http2Client` | `Http2ServerHandler` |
+| `LevelFollower` | `LevelShiftResponse` |
+| `Mending` | `RecoveryApplier` |
+| `Namesakes` | `IdCollisionCheck` |
+| `Parking` | `ProbeCoalescer` |
+| `Partings` | `DepartedSensors` |
+| `Patience` | `RetryDeadline` |
+| `Rations` | `AppQuotas` |
+| `Refitting` | `RecoveryFinalizer` |
+| `Rehearsal` | `TrainingExamples` |
+| `RushWatch` | `CusumDetector` |
+| `Shared` | `SingleFlightCache` |
+| `StateFollower` | `StateShiftResponse` |
+| `Stays` | `LocationEpochs` |
+| `Study` | `DemandEstimator` |
+| `Tidying` | `TableCompaction` |
+| `Vouch` | `LeaderTimestamp` |
+| `Weather` | `ResidualFilter` |
