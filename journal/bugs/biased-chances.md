@@ -76,3 +76,4 @@ We did not measure those two changes apart. The test passes with its seed and it
 
 **Faint noise is not mended.** With 0.1 degrees the gap is still 0.04 to 0.09, mostly in the first minute. A reading is scored as an interval, which there is probably wider than the noise, so the mixture cannot see it.
 Narrowing the interval for early readings gave 0.04 and 0.08, and made the plain ramp 0.02 to 0.05 too low, so it was not kept.
+`OnsetTest.itAlsoComesTrueIfTheNoiseIsFaint` is expected to fail.

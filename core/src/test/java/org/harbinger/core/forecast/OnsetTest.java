@@ -9,6 +9,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold stores that warm and cool steadily in turn, each in its own time, and are often read again within a minute. */
 class OnsetTest {
@@ -16,6 +17,7 @@ class OnsetTest {
 
     private final Town town = new Town(new Kind("cold-store", "C", Family.CONTINUOUS, -40, 20), 100);
 
+    private long seed = 1;
     private double noiseDegrees;
     private double stated;
     private int crossed;
@@ -45,13 +47,26 @@ class OnsetTest {
         assertThat(stated / cases).isCloseTo((double) crossed / cases, within(0.06));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "soon after a faintly noisy reading, unsure chances of a crossing can be 0.09 too high",
+            withExceptions = AssertionError.class)
+    void itAlsoComesTrueIfTheNoiseIsFaint() {
+        noiseDegrees = 0.1;
+        seed = 2;
+
+        watch();
+
+        assertThat(stated / cases).isCloseTo((double) crossed / cases, within(0.06));
+    }
+
     private void watch() {
-        SplittableRandom noise = new SplittableRandom(2);
+        SplittableRandom noise = new SplittableRandom(seed + 1);
         town.weather = (slot, _) -> -20
                 + 10 * Math.abs((town.now + slot * 977_000L) % 2_400_000 / 1_200_000.0 - 1)
                 + noiseDegrees * noise.nextGaussian();
         town.loadHistory(1);
-        SplittableRandom random = new SplittableRandom(1);
+        SplittableRandom random = new SplittableRandom(seed);
         for (int second = 0; second < 6 * 3_600; second++) {
             town.now += 1_000;
             int slot = random.nextInt(town.size);
