@@ -15,9 +15,9 @@ import org.harbinger.core.table.SensorTable;
  */
 final class StormBudget {
     /** Reads an hour beyond the usual. A move leaves most states as they were, but puts every level in doubt. */
-    private static final double EXTRA_FOR_A_STATE = 2;
+    private static final double EXTRA_FOR_A_STATE = 1.5;
 
-    private static final double EXTRA_FOR_A_LEVEL = 10;
+    private static final double EXTRA_FOR_A_LEVEL = 9;
 
     private static final double DEPTH_SECONDS = 5;
     private static final double LEAST_DEPTH = 32;

@@ -50,14 +50,14 @@ class StormBudgetTest {
         return admitted;
     }
 
-    /** A shard that has made no reads yet is taken to make 3 a sensor-hour, and the storm adds 2. */
+    /** A shard that has made no reads yet is taken to make 3 a sensor-hour, and the storm adds 1.5. */
     @ParameterizedTest
     @ValueSource(ints = {BAYS / 2, BAYS / 4})
     void aStormCostsInProportionToItsSensorsHoweverManyReadsAreWorthwhile(int stormBays) {
         blow(stormBays);
         readsInAMinute(stormBays);
 
-        assertThat(readsInAMinute(stormBays)).isCloseTo((int) (stormBays * 5.0 / 60), withinPercentage(20));
+        assertThat(readsInAMinute(stormBays)).isCloseTo((int) (stormBays * 4.5 / 60), withinPercentage(20));
     }
 
     @Test
