@@ -64,7 +64,7 @@ from 0.026 to 0.016, and over the run from 0.014 to 0.008. For air's first two m
 
 ## Bays that are rejected
 
-The target is at most 1% of true matches, and bays have 2.2% to 3.6%. We looked for a fault and found none: those with a chance under 0.1 match about as often as they say, or less.
+The target is at most 1% of true matches, and bays have 2.2% to 3.6% in a storm that fills them. We looked for a fault and found none: those with a chance under 0.1 match about as often as they say, or less.
 At half past four a taken bay has about a 3% chance a minute of coming free. It is rejected for the first few minutes after each reading, so **more reads do not lower the figure**. Two seeds:
 
 | Reject below | 0.1 | 0.05 | 0.04 | 0.03 |
@@ -97,7 +97,20 @@ They were to go if a quiet city showed no gain. It showed one. These are full re
 | Missed without, % | 3.45, 5.54 | 2.65, 2.60 | 1.39, 0.54 | 4.66, 7.20 |
 | With | 3.22, 5.30 | 3.26, 1.42 | 1.08, 0.56 | 4.90, 9.95 |
 
-False claims fall by about a fifth in three kinds on both seeds, for 10% more contacts of bays. Missed matches show no clear change. At the usual 60 queries a second there is no gain. Alerts stay.
+False claims fall by about a fifth in three kinds on both seeds, for 10% more contacts of bays. Missed matches show no clear change. At the usual 60 queries a second there is no gain. So alerts stay for the kinds in which they cost next to nothing. Bays [gave them up](#the-whole-storm).
+
+## The whole storm
+
+`storm-fifth` on its own seed, 13, with all kinds together for the first time on the budget. Every condition held but the main one. The rig had predicted about 26,000, and has no alerts, which pointed to the cause: an alert puts 41 bays of each district up for a read.
+
+| Contacts above the twin, one run each | As it arrives | As it leaves | Bays, a sensor-hour |
+|---|--:|--:|--:|
+| As above, but for the reads before a crossing | 33,918 | 31,788 | 4.34 |
+| Bays ignore alerts | 29,415 | 29,707 | 3.83 |
+| With that, 1.5 and 9 extra reads an hour in place of 2 and 10 (kept) | 29,469 | 25,688 | 3.82 |
+
+Bays' errors did not rise. The arrival's peak hardly follows the budget, because it is mostly sentinels in districts that are not yet known to have moved, and those draw on the pace. Charging every sentinel to the storm budget cut the bays' worst minute
+from 1,100 to 400 above calm in the rig, but raised their false claims from 1.8% to 3.0%, since the budget is empty until the storm is found. Charging a part is the next thing to try if the whole city goes over.
 
 ## Air after an outage
 

@@ -1,4 +1,4 @@
-# An armed storm can swamp a gateway (open)
+# An armed storm could swamp a gateway
 
 **How it showed.** In `storm-half-armed` one seed offered a gateway 1.02 of its capacity, where the target is 0.8.
 
@@ -33,4 +33,18 @@ The quota meets the storm's target and costs next to no contacts. But it trades 
 their jumps to the next read, and was not run. Giving the others a leap spread over two minutes was begun and not run; it too would miss the 10 s. The larger leap bounds nothing, since the storm moves a dock as far as a jump does,
 and it missed both targets narrowly, so it was not kept either.
 
-**Test.** `ArmPolicyTest.sensorsThatLeapTogetherDoNotSwampTheirGateway`, expected to fail.
+**Fix.** Every sensor keeps its leap, and the time over which it is spread grows with the crowd. If all of a shard's sensors behind a gateway leap at once, they take a third of its capacity. That is 8.5 s for up to 140 sensors behind a gateway of 50 a second, and 23 s for 375.
+The time is stored with the arm, since the odds of a silent sensor during a rush depend on it. Each row is one replay of the same storm:
+
+| A shard's share of the gateway | No bound | A half | A third (kept) |
+|---|--:|--:|--:|
+| Peak load | 0.98 | 0.83 | 0.804 |
+
+That is 201 offers in five seconds where 200 are allowed, so **the target is still missed, by one report.** We stopped there, since a smaller share would be fitted to this seed, and would leave a leap little faster than the usual period.
+Air fails `calibration` in both runs (0.036 and 0.040). In a tenth of the storm it does so with no bound too (0.038), and we did not find out why.
+
+**Cost.** Where every sensor is armed, 57% of 450 jumps were right in 10 s, against 95% before, and 95% in 30 s. The lab still holds them to 10 s, and reports a miss. Unlike the quota, it leaves no jump waiting for minutes by design.
+
+**Test.** `ArmPolicyTest.sensorsThatLeapTogetherDoNotSwampTheirGateway` now reads each arm's own time in place of the constant, and passes.
+
+**Checked.** No independent check has tried to break it yet.
