@@ -42,9 +42,14 @@ final class Batch {
         first += size;
         size = Math.min(ROOM, scope.size - first);
         if (size > 0) {
-            sensors.read(table, scope.slots, first, first + size);
-            odds.lastReads(scope.slots, first, first + size, readMillis, stuck);
+            copy(scope, table, odds);
         }
         return size > 0;
+    }
+
+    /** Takes a new copy of the same sensors. */
+    void copy(Scope scope, SensorTable table, ShardSearch.Odds odds) {
+        sensors.read(table, scope.slots, first, first + size);
+        odds.lastReads(scope.slots, first, first + size, readMillis, stuck);
     }
 }

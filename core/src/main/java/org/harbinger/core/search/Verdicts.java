@@ -76,16 +76,33 @@ final class Verdicts {
         return true;
     }
 
-    /** The batch may have a reading that arrived after its sensor's forecast was made. */
+    /**
+     * The batch may have a reading that arrived after its sensor's forecast was made. A new forecast may in turn rest on a reading
+     * that the batch lacks, so both are repeated until no write falls between them.
+     */
     private void forecastWrittenAgain() {
         TileVersions versions = forecasts.table().tileVersions();
-        if (versions.anyWrittenSince(scope.begunAtWrite)) {
-            for (int i = batch.first; i < batch.first + batch.size; i++) {
-                if (versions.mayBeWrittenSince(scope.begunAtWrite, scope.slots[i])) {
-                    forecasts.make(query.range(), scope, i, i + 1);
-                }
+        long forecastAtWrite = scope.begunAtWrite;
+        while (versions.anyWrittenSince(forecastAtWrite)) {
+            long writes = versions.writes();
+            if (!forecastWrittenSince(forecastAtWrite, versions)) {
+                return;
+            }
+            forecastAtWrite = writes;
+            batch.copy(scope, forecasts.table(), forecasts.odds());
+        }
+    }
+
+    /** False if no sensor of the batch needed that. */
+    private boolean forecastWrittenSince(long writes, TileVersions versions) {
+        boolean any = false;
+        for (int i = batch.first; i < batch.first + batch.size; i++) {
+            if (versions.mayBeWrittenSince(writes, scope.slots[i])) {
+                forecasts.make(query.range(), scope, i, i + 1);
+                any = true;
             }
         }
+        return any;
     }
 
     /**

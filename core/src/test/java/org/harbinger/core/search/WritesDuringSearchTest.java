@@ -58,6 +58,43 @@ class WritesDuringSearchTest {
     }
 
     @Test
+    void aReadingThatArrivesJustAfterItsRowWasCopiedShowsBesideItsOwnForecast() {
+        add(1);
+        store(0, NOW_MILLIS - 900);
+        ShardSearch.Odds interrupted = new ShardSearch.Odds() {
+            @Override
+            public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
+                odds.probabilities(slots, from, to, range, time, out);
+            }
+
+            // A search asks this right after it has copied the row.
+            @Override
+            public long lastReadMillis(int slot) {
+                if (table.seq(slot) == 1) {
+                    store(20, NOW_MILLIS - 100);
+                }
+                return odds.lastReadMillis(slot);
+            }
+
+            @Override
+            public boolean isStuck(int slot) {
+                return false;
+            }
+        };
+        ShardSearch search = new ShardSearch(table, interrupted);
+
+        List<String> during = describe(list(search, ALL));
+
+        assertThat(table.seq(0)).isEqualTo(2);
+        assertThat(during).isEqualTo(describe(list(search, ALL)));
+    }
+
+    private void store(double value, long takenMillis) {
+        forecaster.observe(0, value, takenMillis);
+        table.setReading(0, value, table.seq(0) + 1, takenMillis, 0);
+    }
+
+    @Test
     void everyAgeIsTheOneThatTheEvidenceAndTheLeadersTickGive() {
         SplittableRandom random = new SplittableRandom(4);
         add(2_000);

@@ -122,12 +122,12 @@ public final class SearchRaces {
 
     @JCStressTest
     @Outcome(
-            id = {"1, 1", "1, 2", "2, 2"},
+            id = {"1, 1", "2, 2"},
             expect = ACCEPTABLE,
-            desc = "The forecast knows the reading that is shown")
-    @Outcome(expect = FORBIDDEN, desc = "A new reading beside an old forecast")
+            desc = "The forecast rests on the reading that is shown")
+    @Outcome(expect = FORBIDDEN, desc = "One reading beside the forecast from another")
     @State
-    public static class AForecastIsNeverOlderThanItsRow {
+    public static class AForecastAgreesWithItsRow {
         private final Shard shard = new Shard();
 
         @Actor
