@@ -95,3 +95,18 @@ Each part was switched off by itself. [other-cities.md](other-cities.md#what-ear
 | The boost for quiet places | The least-asked bays miss 20% more, which would fail `slices` |
 
 The patrol, the alerts and the guard act only in storms, and were not tried. Nor were the network's inputs, which stored models need.
+
+## The unseen seeds
+
+These are full replays of the kept planner, a kind at a time, each run once. They came before the last changes for storms. Every kind passed its gates, against one poller.
+
+| Scenario and seed | Bays | Docks | Air | Rivers | City |
+|---|--:|--:|--:|--:|--:|
+| `harborline-day`, 7001 | 2.61 | 3.86 | 3.94 | 4.73 | 3.04 |
+| 7002 | 2.69 | 3.84 | 3.90 | 4.82 | 3.09 |
+| 7003 | 2.86 | 4.00 | 4.24 | 4.78 | 3.28 |
+| `day-neighbours`, 7001 | 2.68 | 4.14 | 2.99 | 4.75 | 2.98 |
+| `day-independent`, 7001 | | 4.05 | 4.07 | 5.08 | |
+
+**The target is missed, and air's saving did not show.** The rig had given 3.55 to 3.78 on the tuning seeds, and the old planner's replays 3.99 and 4.05 on two of those. We did not run the old planner, or the rig, on these seeds.
+So we cannot say whether they are dearer, or whether the cause is something that the rig lacked: the new cache of chances, the new onset, or the servers' sharing of counts, whose least weight is now four times what it was. Replaying air on seed 12 would tell.
