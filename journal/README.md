@@ -166,6 +166,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [testers](testers.md): Three bug hunts on real processes, of which the third still found bugs in every part. It lists the leads that nobody had followed.
 - [five-voters-check](five-voters-check.md): A check of five voters found two ways to lose an acknowledged write. Both are fixed.
 - [checking-quorum-reads-and-tiles](checking-quorum-reads-and-tiles.md): A check of the new read path found three bugs, which are fixed, and the errors that led to [bounded-chances](bounded-chances.md).
+- [checking-rows-http-and-watches](checking-rows-http-and-watches.md): A check of copied rows, HTTP/1, watches and inherited states found six bugs, which are fixed, and why an overload resets connections.
 - [upgrade-to-0.2.0](upgrade-to-0.2.0.md): Real clusters of both earlier releases came through the upgrade to 0.2.0 with every sensor and acknowledged write.
 - [tests-that-met](tests-that-met.md): Four tests failed when separate fixes were merged. One showed a bug, and three were wrong and were replaced.
 - [changed-tests](changed-tests.md): A review of the tests that changed after 0.2.0. Several had become weaker, and it says which of those have been mended.

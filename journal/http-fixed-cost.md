@@ -66,7 +66,7 @@ One server with all its threads on one core of a busy machine, one run each. "Be
 | 20,000 | 0 | 0 | timed out | timed out |
 
 **That shows no gain, and may show a loss.** The machine's speed varies by more than these differences. Capacity was about 1,600, so the rows are roughly 1.6, 4, 6 and 12 times it. An app with its own key
-lost about 4% of its answers over each whole run, most or all to resets that we did not trace. The slowest status or write took 0.95 s before and 0.38 after.
+lost about 4% of its answers over each whole run, most or all to resets, which [a later check](checking-rows-http-and-watches.md#the-resets-in-an-overload) put down to the limit on connections. The slowest status or write took 0.95 s before and 0.38 after.
 
 To answer 40% of capacity at ten times the load, a refusal may cost at most a sixteenth of an answer. The kernel's part alone is about that, and sockets get only two thirds of a loop.
 In the whole city the old code answered or refused all of 300,000 requests a second, but that lasted only 4 s, with refusals over a second late. The new code has no valid run there.
