@@ -59,3 +59,6 @@ The second run used plain HTTP and the first the Java client. Either way about o
 
 The servers' own waits explained under a quarter of the slow searches. The trial wrote each batch's JSON on the loop that also sends its searches, and searches are timed from when they were due. It now writes that in the background.
 The first 6 s, with a p99 of 90 to 190 ms, also had almost no long waits on the servers. The load's own process is cold then.
+
+After that change to the trial, and with searches waiting as before, the p99 over the whole load was 12 ms (ecdf31c0, one run). It was 119 ms in the first 3 s, and 5 to 20 ms afterwards.
+The load took 59 s, against 36 s with no queries and a target of 45. A server used only 2.3 of its four cores meanwhile, so the next things to try are larger slices, or two under way for each call.

@@ -44,6 +44,20 @@ An inherited state is ahead of what Raft has applied for a moment. That needs fo
 We rejected two other ways. Loading the new replica in the background would leave the group without a replica here meanwhile, and the shared log and the surveys take that to mean that it is gone.
 Taking one seat each tick would bound the stalls, but not the work.
 
+## Before and after
+
+One server of three was killed and restarted, with two million sensors and 12,000 queries a second by plain HTTP, which gives it its full share the moment that it is ready. One run each. The second (ecdf31c0) shared its machine with another trial.
+
+| | Before | After |
+|---|--:|--:|
+| Ready after, s | 27, at its limit | 37, with its work done |
+| Made-up searches in its warm-up | 3,644 | 50,000 |
+| No-wait p99 in its first five seconds, ms | 248, 677, 1,334, 1,186, 1,992 | 84, 102, 31, 34, 20 |
+| Searches that failed after it was ready | Over 5,400 | 0 |
+| Longest task on a loop, ms | 7,840 | 1,164, about 12 s after its start |
+
+The builds also differ by the warm-up's new limit and by unrelated changes, so we cannot say what each change gained by itself. `peak-faults` was not run again, so the p99 after a pause is not known for this code.
+
 ## The collector's pacer
 
 A second cause showed on one overloaded server with 700,000 sensors, a heap of 1,050 MB and three shared cores. Shenandoah's one concurrent thread runs at nice 4, so marking took up to 1.9 s in place of 0.15.

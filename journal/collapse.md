@@ -116,6 +116,12 @@ Two million sensors, three runs of each build in turn. "After" has the flags and
 
 A double herd takes the three surviving servers to their 12 cores, so what is left of the wait is their capacity.
 
+## Nearly the whole scenario
+
+We ran the whole scenario once (ecdf31c0), on four warm servers of four cores, with no traffic beforehand. The load and the field had four cores, which another trial shared for part of the time. Loading took longer than we had allowed,
+so our own time limit ended the run after 444 of its 480 s. By then 2,108,663 searches had been answered whole, none was incomplete, and 3,980 had failed. That is 99.81%, against a target of 99.9%.
+We kept only the totals, so we do not know when those failed. The promises were not checked.
+
 ## Left to do
 
 - The whole eight minutes of the scenario, five servers, and a surge past capacity at full size have not been run since these changes.
