@@ -185,7 +185,7 @@ These were read by a model that had not written them. Renames, moves and tags ar
 | `Traffic` (3a0d2c7b) | **Weaker in one way; mended.** It discarded every reply of a lower generation, also a survivor's that was under way during a recovery. It now discards only those of lost servers that have returned, and its six seeds pass. The reviewer wrote that mend. It is stricter in that writes no longer have the new token to protect them. |
 | `RandomDisastersTest` (3a0d2c7b) | **Weaker in two ways; not mended.** The old cluster's answers were judged by what had been acknowledged at the loss, and are now not judged. And every recovery now says at once that the old cluster has stopped, so paused gateways meet no random faults. `SuccessionTest` and the promise check's `minority` cover them in fixed cases. Sparing the last copy of the metadata is right, since no promise covers its loss. |
 | `AnyThresholdTest` (37a5e306) | **Weaker; mended in f96ef8a1.** An exact size of the cache had become a range. |
-| `LeaderlessReadsTest`, `TouchedPlacesTest` (cea32b05) | Two cases rightly went with a feature. **A third held a promise that stands:** every replica has a bulk load once it is acknowledged. Its author was asked to put it back. |
+| `LeaderlessReadsTest`, `TouchedPlacesTest` (cea32b05) | Two cases rightly went with a feature. **A third held a promise that stands:** every replica has a bulk load once it is acknowledged. It is back. |
 | `PlantedBugTest`, `TileRaces` (6009f3fe) | As strict for what is left. Tiles are gone, and two planted races in searches replace theirs. `SensorTableTest` still looks for torn rows. |
 | `WatchCheck` (f2eb2f10) | Slightly weaker, and rightly: a forced recovery can drop a reading. But any fault since the reading was shown now excuses a row without one. An old reading is never excused. |
 | `ReturningLostServerTest`, `WipedSurvivorTest`, `FoundersOldDiskTest` | Stricter. They gain assertions on the fence, and three expected failures state a limit that had no test. |
@@ -194,4 +194,5 @@ These were read by a model that had not written them. Renames, moves and tags ar
 | `HeldUpLimitsTest` (4a70fc78) | As strict. It repeats only its set-up, and asserts once. |
 | `PlacementPlannerTest` (6938a039) | As strict. Its swings last 120 s and not 60, which is still under the rest of 300 s, and it still requires some group to move twice. It gains a case. |
 | `BalancerTest` (6938a039) | As strict. Cheap groups cost a twentieth of dear ones, and not nothing, which is harder to tell apart. |
+| `CatchingUpTest`, `StormBudgetTest`, `ErrorsTest` | As strict. The first keeps its assertions, the second follows a lower budget with the same tolerance, and the third went with its feature. |
 | `HttpFrontTest`, `RowsTest`, `SpareRowsTest`, `ApiTest`, `OpenApi`, `ProbeCoalescerTest` | As strict. They follow the new design, and ask the same. |

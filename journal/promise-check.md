@@ -50,6 +50,9 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 35 | | 8204 | 3 | `mix:90,recovery` | | | 22 | 6,859 | 12,407 | P52 (6) |
 | [36](#runs-36-on) | 1cfc5a80 | 8301 | 3 | As run 32. Builds and a second cluster shared its cores. | 23 | **About 12%** | 106 | 24,113 | 36,523 | P27 (3), P43 (1), P52 (531), P54 (1). **A log showed a race that could give wrong answers.** |
 | 37 | 8ec74a1b, with the fix for run 36 | 8302 | 6 | `local-loss,minority:330` | 16 | **10%** | 7 | 12,310 | 10,225 | P27 (38), P50 (1), P52 (1,287), P61 (1), P75 (178) |
+| 38 | afd3c366 | 8303 | 5 | `leases:30,mix:120,old-cluster`, `--heap 1g`, so with warm-up | 11 | 10% | 33 | 9,493 | 14,084 | P27 (4), P75 (124) |
+| 39 | afd3c366 | 8305 | 3 | `minority:5`, `--load 0.15`, on the cores of run 38 | 8 | | 2 | 1,160 | 7,683 | None |
+| 40 | 99db18c0 | 8304 | 3 | `leases:20,mix:90,recovery,restore` | 8 | 32% | 53 | 7,557 | 11,862 | None |
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bugs/unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.
@@ -211,9 +214,12 @@ The Java client gave 434 complete answers and statuses while both clusters ran, 
 | 36 | P54 | A second server restarted 4 s after the first had died. | The known issue |
 | 36, 37 | P27 | Writes to a cold server took up to 40 s, while its `/readyz` passed at once. | No core was idle. In run 36, writes sent over 40 s all ended within the same few seconds, so they had stood in one queue. **Open:** nothing seems to limit that wait. The queue was not identified. |
 | 37 | P50, P75 | With no fault yet, the cluster took 96 s to become healthy. | Run 36's checker had half of the cores, and each cold server got half a core. |
-| 37 | P61 | No sensor was read within 15 s of `--old-cluster-stopped`. | **The check was wrong.** The old cluster may have read until then, so every budget counts as spent. The command said so, and the manual now does too. The check now forbids a read for 260 s, and asks for one in the next 15 s. |
+| 37 | P61 | No sensor was read within 15 s of `--old-cluster-stopped`. | **The check was wrong.** The old cluster may have read until then, so every budget counts as spent. The command said so, and the manual now does too. The check now forbids a read for 260 s, and asks for one in the next 15 s. Run 39 kept both. Nobody else has reviewed that change. |
+| 38 | P27, P75 | Writes of 39 s or more, and searches by the Java client that ended over 6 s past their wait | All the examples came before the first fault, while eight cold servers shared six cores. |
 
 Run 37 was the first of `local-loss`. All 282 searches and 135 writes elsewhere succeeded during the recovery, and none of 2,629 complete answers lacked a sensor.
+On its record the checker caught 148 lies and missed three, each for a check that the true record breaks. It caught those three on run 39's record.
+Run 38 repeated `old-cluster` on five servers, with the same outcome. **No run since 33 has had `each` on five servers,** so P53, P59 and P78 have had no cases since.
 
 ### P52: a cold start follows the CPU
 
