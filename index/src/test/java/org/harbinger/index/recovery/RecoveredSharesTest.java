@@ -16,6 +16,7 @@ class RecoveredSharesTest {
 
     @Test
     void shouldNotSpendAForgottenShareAgainWithinTheHour() {
+        cluster.runSeconds(1); // The survivor must have saved the gateways, which so far only a majority has.
         cluster.machine("s2").crash();
         spendTheHourAtOnce();
         recover();
