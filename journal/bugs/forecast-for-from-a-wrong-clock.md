@@ -1,6 +1,6 @@
 # `forecast_for` can come from a wrong clock
 
-**Open.** Four cases of `LaterTimeWithWrongClockTest` are expected to fail.
+**Fixed.** Four cases of `LaterTimeWithWrongClockTest` fail without the fix.
 
 ## How it showed
 
@@ -41,4 +41,4 @@ The server was sure within 7 ms when both others answered, and within about a se
 | Refuse only while `isInDoubt` | Not tried. It would cover the seed, but not a plain start with a wrong clock, and would still refuse after a true suspend. |
 | Check the date again when the answer is ready | Not tried. It would cost right clocks nothing, but would not help a server that is still unsure then. |
 
-Only the first is a whole fix. It changes what clusters with right clocks do, so it needs the whole suite, burn seeds and the promise check, which it has not had. A running watch should probably be spared, since only its snapshot names a time.
+**We took the first, since it is the only whole fix.** A refusal sends our clients to another server, and a wrong time does not. The cost is a 503 for such searches, layers and watches while a server is unsure, which is about a second unless it is cut off.

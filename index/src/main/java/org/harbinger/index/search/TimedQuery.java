@@ -19,9 +19,8 @@ record TimedQuery(Query query, OptionalLong forecastForMillis) {
         if (later == null) {
             return new TimedQuery(query, OptionalLong.empty());
         }
-        if (!later.isRelative() && !clock.givesAges()) {
-            throw new Refusal(
-                    Refusal.Code.UNAVAILABLE, "this server is not sure of the time: try another, or use in_s");
+        if (!clock.givesAges()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is not sure of the time: try another");
         }
         long nowMillis = clock.wallMillis();
         long atMillis = query.cursor() == null

@@ -15,12 +15,9 @@ import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is asked about a later time before any other has told it that its clock is wrong. */
 class LaterTimeWithWrongClockTest {
-    private static final String BUG =
-            "in_s counts from an unconfirmed time: journal/bugs/forecast-for-from-a-wrong-clock.md";
     private static final String RIGHT = "s0";
     private static final String WRONG = "s1";
     private static final Duration LEAD = Duration.ofMinutes(10);
@@ -37,7 +34,6 @@ class LaterTimeWithWrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void shouldNameNoWrongTimeJustAfterAStartWithAWrongClock() {
         reboot(43);
 
@@ -45,7 +41,6 @@ class LaterTimeWithWrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void shouldNameNoWrongTimeWhileCutOffSinceThatStart() {
         cluster.sim.network().isolate(cluster.machine(WRONG));
         reboot(43);
@@ -55,7 +50,6 @@ class LaterTimeWithWrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void shouldNameNoWrongTimeAfterItsClockHasJumped() {
         cluster.sim.network().isolate(cluster.machine(WRONG));
         cluster.machine(WRONG).clock().jump(Duration.ofHours(43));
@@ -64,7 +58,6 @@ class LaterTimeWithWrongClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = BUG, withExceptions = AssertionError.class)
     void shouldGiveNoCursorThatMakesAnotherServerForecastForAWrongTime() {
         reboot(43);
 
