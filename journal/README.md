@@ -31,7 +31,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [planner](planner.md): A sensor is read when the wrong answers that this should prevent reach a price. Letting queries wait for reads more than halved the contacts of bays. **Partly replaced** by [controller](controller.md), which sets the price.
 - [controller](controller.md): One feedback rule, steered by an estimate of errors that readings correct, took the place of 14 loops. It is simpler and can be checked, but saves no contacts.
 - [other-cities](other-cities.md): Rivers in other cities missed matches because a late reply gave way to a farther sensor, so a lone late match now keeps its place. Silent sensors are also tried less often.
-- [margins](margins.md): The margins for single hours and quiet places were setting the price, so they were narrowed. A dozen other ideas did not pay, and no part of the planner could be deleted.
+- [margins](margins.md): The margins for single hours and quiet places were setting the price, so they were narrowed. A dozen other ideas did not pay, and the target of 3.0 contacts for each sensor and hour is still missed.
 
 ## Storms
 
@@ -68,6 +68,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [rows](rows.md): Fetching cached text from memory costs as much as writing it again, so no row is cached. That freed about 150 bytes a sensor, but the aim of 60 µs a query was missed.
 - [http-fixed-cost](http-fixed-cost.md): Replies are sent straight from the heap, and parsed request heads are cached, for a gain of 5% to 15%. A large flood of plain HTTP still collapses a server.
 - [loop-balancing](loop-balancing.md): The slowest queries were queueing on one thread while others were idle. A connection now moves to a shorter queue, and searches that may wait give way to those that may not.
+- [forty-thousand](forty-thousand.md): Three warm servers answered 40,000 queries a second within the latency bound, but only for seconds, and in one run of three. The target is not shown to be met.
 - [peers](peers.md): We compared queries for each core with Lucene, PostGIS and Valkey. Lucene was the best, and the goal of twice its rate was missed.
 
 ## Background work and warm-up
@@ -127,7 +128,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [thousand-machines](thousand-machines.md): On 600 simulated servers and 400 gateways, two scenarios with eleven faults each broke no promise.
 - [costs-that-grow](costs-that-grow.md): Several costs that grew with the cluster were cut, and 1,000 simulated servers came back from a power cut by themselves. On real servers, growth under load still cost answers while the new ones were cold.
 - [scaling-curve](scaling-curve.md): Through the Java client, a query costs no more CPU on 24 servers than on 3. The highest rate that each server answered in full did fall.
-- [spread-rehearsal](spread-rehearsal.md): The questions for smaller runs on one-core servers, before one on 1,000 machines. It has no results yet.
+- [spread-rehearsal](spread-rehearsal.md): Two rehearsals on 56 one-core servers both failed, so the run on 1,000 machines was put off. Restarts became much quicker but are still too slow, and herds still fail.
 
 ## Devices and imports
 
