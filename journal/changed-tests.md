@@ -196,3 +196,5 @@ These were read by a model that had not written them. Renames, moves and tags ar
 | `BalancerTest` (6938a039) | As strict. Cheap groups cost a twentieth of dear ones, and not nothing, which is harder to tell apart. |
 | `CatchingUpTest`, `StormBudgetTest`, `ErrorsTest` | As strict. The first keeps its assertions, the second follows a lower budget with the same tolerance, and the third went with its feature. |
 | `HttpFrontTest`, `RowsTest`, `SpareRowsTest`, `ApiTest`, `OpenApi`, `ProbeCoalescerTest` | As strict. They follow the new design, and ask the same. |
+
+`RecoveredSharesTest`'s first case stopped a server before it had saved the gateways, and the recovery from that server then rightly lacked them. It now waits a second first, as the other case does. Its assertions are unchanged. Nobody else has reviewed that.

@@ -214,7 +214,7 @@ The Java client gave 434 complete answers and statuses while both clusters ran, 
 | 36 | P54 | A second server restarted 4 s after the first had died. | The known issue |
 | 36, 37 | P27 | Writes to a cold server took up to 40 s, while its `/readyz` passed at once. | No core was idle. In run 36, writes sent over 40 s all ended within the same few seconds, so they had stood in one queue. **Open:** nothing seems to limit that wait. The queue was not identified. |
 | 37 | P50, P75 | With no fault yet, the cluster took 96 s to become healthy. | Run 36's checker had half of the cores, and each cold server got half a core. |
-| 37 | P61 | No sensor was read within 15 s of `--old-cluster-stopped`. | **The check was wrong.** The old cluster may have read until then, so every budget counts as spent. The command said so, and the manual now does too. The check now forbids a read for 260 s, and asks for one in the next 15 s. Run 39 kept both. Nobody else has reviewed that change. |
+| 37 | P61 | No sensor was read within 15 s of `--old-cluster-stopped`. | **The check was wrong.** The old cluster may have read until then, so every budget counts as spent. The command said so, and the manual now does too. The check now forbids a read for 260 s, and asks for one in the next 15 s. Run 39 kept both. A second reader found the change as strict: it keeps the 15 s, and adds a check of the budget. |
 | 38 | P27, P75 | Writes of 39 s or more, and searches by the Java client that ended over 6 s past their wait | All the examples came before the first fault, while eight cold servers shared six cores. |
 
 Run 37 was the first of `local-loss`. All 282 searches and 135 writes elsewhere succeeded during the recovery, and none of 2,629 complete answers lacked a sensor.
