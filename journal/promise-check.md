@@ -53,6 +53,10 @@ The default plan is `each,leases:90,mix:200,recovery,mix:60,shard-loss,mix:200,r
 | 38 | afd3c366 | 8303 | 5 | `leases:30,mix:120,old-cluster`, `--heap 1g`, so with warm-up | 11 | 10% | 33 | 9,493 | 14,084 | P27 (4), P75 (124) |
 | 39 | afd3c366 | 8305 | 3 | `minority:5`, `--load 0.15`, on the cores of run 38 | 8 | | 2 | 1,160 | 7,683 | None |
 | 40 | 99db18c0 | 8304 | 3 | `leases:20,mix:90,recovery,restore` | 8 | 32% | 53 | 7,557 | 11,862 | None |
+| 41 | b96dd6c7 | 8306 | 5 | `each,mix:60`, `--races`, on six cores shared with the suite | 15 | | 41 | 12,440 | 34,776 | P52 (333), P57 (1), P87 (2) |
+
+Run 41 was started and judged by an author of the code. One server took 16.4 s to stop, during other faults (P57); that is not traced. Two servers answered a key that had just been ended with a 503, because they had yet to save the change, where the check demands a 401 (P87).
+Neither served it. We changed no check.
 
 **Run 16 saw an acknowledged removal undone, by a bug that is [now fixed](bugs/unstamped-no-change-write.md).** No other run since run 0 has lost an acknowledged write or broken one of P1 to P5.
 Every other run had the same requests and did not show it, so a clean run proves little about a rare race.

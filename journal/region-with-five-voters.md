@@ -34,6 +34,14 @@ We took no profile, which was a mistake: the result was first read after the ser
 | Heap | Five million sensors may leave Shenandoah too little of 11 GB, and [its pacer then stalls threads](catching-up.md). |
 | BoringSSL | It is new since the curve, and has not been timed on warm servers. |
 
+## A quarter of it on one machine
+
+Five servers with five million sensors give each server the same burden, with no tunnel and no moves. One `trial` of b96dd6c7 ran that at 10,000 queries a second, on four cores and 8 GB each.
+It refused 133,000 queries in its 45 s of warm-up, and then answered all for 30 s, with a no-wait p99 of 29 ms. Each replica of a sensor took 398 bytes.
+
+**The servers used 12.7 cores, which is 790 queries a core-second.** The curve's servers did 1,250 to 1,900 at such rates, with a tenth to two fifths of the sensors. So much of the cost comes with the sensors, and not with those machines.
+Our reading of each thread's time failed, so we still cannot say which work it is.
+
 ## What is next
 
-Five servers with five million sensors give each server the same burden, and fit on one machine. Profile that first, with five copies and with `replicas=3`. If the copies are the cause, the sizing guide must say so.
+Profile that quarter, with five copies and with `replicas=3`. If the copies are the cause, the sizing guide must say so.
