@@ -7,7 +7,7 @@ With five voters, 23 of 49 burn seeds still needed the operator without any disa
 1. **It may have been recovered elsewhere.** Any one server that had ever held it could be the survivor of a forced recovery, so each had to answer.
 2. **It may have moved.** Any server could have been given it since, so all but one had to answer. Among 1,000 servers, that never happens.
 
-[The manual](../docs/contributing/replication.md#control-seats) has the rules that were built, and the argument for them.
+[The manual](../docs/internals/replication.md#control-seats) has the rules that were built, and the argument for them.
 
 ## What a seat is
 

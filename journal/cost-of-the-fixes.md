@@ -1,12 +1,12 @@
 # What the fixes cost in all
 
-[The results](../docs/results.md#speed-beside-010) have every run. Each comparison was made once, against aa481e6, and nothing was done to win any of it back.
+[The results](../docs/results/speed.md#speed-beside-010) have every run. Each comparison was made once, against aa481e6, and nothing was done to win any of it back.
 
 | Measured | On | Fixes that came later |
 |---|---|---|
 | Queries a second, writes and memory | 902762ad, with [a fix to the lab](bugs/trial-fails-json-queries.md) | All others of `git log 902762ad..`, among them those to counts of moving sensors and to readings |
 | Faults | 4df9e609, which has [the patience with slow servers](bugs/slow-server-spoils-answers.md) | [Handovers beside a silent member](bugs/handover-beside-silent-member.md), readings and restores |
-| [Contacts](../docs/results.md#contacts) | 00dce6fa. Replays repeat exactly, so each seed ran once on each version. | Restores |
+| [Contacts](../docs/results/contacts.md#contacts) | 00dce6fa. Replays repeat exactly, so each seed ran once on each version. | Restores |
 
 Each version ran with its own lab, whose checker is stricter now. That runs on other cores than the servers, whose CPU alone is counted.
 

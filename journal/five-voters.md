@@ -4,7 +4,7 @@
 
 With three voters, one death beside one restart needs the operator, and [no rule can change that](restart-gate.md#why-three-replicas-cannot-reach-17): the restarted disk may be an old copy.
 On six servers that lose one at a time, 18 of 59 burn seeds forced a recovery. A prototype forced 22 with five voters for the map and directory alone, and none with five for every group.
-[The manual](../docs/contributing/replication.md) has the rules that were built, and the argument for them. This page has how we got there.
+[The manual](../docs/internals/replication.md) has the rules that were built, and the argument for them. This page has how we got there.
 
 ## The obvious gate loses writes
 

@@ -38,7 +38,7 @@ for 4 s. The price is that the first seconds of a real overload are slow.
   let the model test's burst go back from 4,000 to the 5,000 that it first had, which had failed for this very reason.
 - The window lets requests go in bursts, which leaves the model's network idle for 4% of the time. We left that.
 
-The figures are in [docs/scale.md](../docs/results.md#scale).
+The figures are in [docs/scale.md](../docs/results/scale.md#scale).
 
 # One queue in place of five
 

@@ -4,7 +4,7 @@
 
 When a leader paused or was cut off, its shards' leases lapsed within 300 ms, and the election took about 900. In between, no replica could prove that it was current, and answers were incomplete. Two rules of patience tried to make that bearable:
 200 ms for a first stall, and 3.5 s for a minute after any other. The first made [lost packets cost answers](bugs/first-lost-packet.md). The second made a server that was cut off hold every query for 3.5 s.
-[The manual](../docs/contributing/reads.md) has the rule that replaced them, and the argument for it.
+[The manual](../docs/internals/reads.md) has the rule that replaced them, and the argument for it.
 
 ## Which quorum
 

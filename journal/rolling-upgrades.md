@@ -4,7 +4,7 @@
 Beside that, each change to how an entry is applied had its own flag in the entry, and a server recognised old commands by the shape of their requests.
 
 **Needs.** Two releases must share groups. Nothing that the old one cannot read may be sent or stored until the operator says so. Replicas must change their rules at the same entry. A later change should cost one line.
-[The contributors' page](../docs/contributing/versions.md) describes the result. The other options below were reasoned through, and not built.
+[The contributors' page](../docs/internals/versions.md) describes the result. The other options below were reasoned through, and not built.
 
 ## Where the cluster's version lives
 

@@ -1,6 +1,6 @@
 # Scaling out
 
-The figures are in [the results](../docs/results.md#scale). This is what the runs taught.
+The figures are in [the results](../docs/results/scale.md#scale). This is what the runs taught.
 
 ## A herd killed a shard
 
@@ -171,7 +171,7 @@ joins was marked as down until its first heartbeat, which is mended.
 
 ## A verdict on 150 machines
 
-`harborline-spread` ran unchanged, on 5afd523, and passed; [the results](../docs/results.md#scale) have it. Three things make it easier than the run we wanted. It had 90 servers and not 560. They sat three
+`harborline-spread` ran unchanged, on 5afd523, and passed; [the results](../docs/results/scale.md#scale) have it. Three things make it easier than the run we wanted. It had 90 servers and not 560. They sat three
 to a four-core machine, so a hot one could borrow cores, and a fault hit a process and not its machine. And its two minutes of warm-up are not counted, in which one load of seven had 1,185 searches fail.
 The six herds lost nothing. One `status` in the whole run showed a group without a leader. The balancer made 685 moves. The loads' and fields' logs came to 70 MB, reduced.
 

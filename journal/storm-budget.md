@@ -101,7 +101,7 @@ the bays, alerts cost the bays 15% more contacts over the run. The other kinds m
 
 ## The whole storm
 
-`storm-fifth` on seed 31, which we had not tuned on, cost 26,487 above its twin in the worst minute: 10,336 for bays and 16,151 for the rest, as the storm left. No slice failed from five minutes. [Results](../docs/results.md#storm) has the rest.
+`storm-fifth` on seed 31, which we had not tuned on, cost 26,487 above its twin in the worst minute: 10,336 for bays and 16,151 for the rest, as the storm left. No slice failed from five minutes. [Results](../docs/results/storms.md#storm) has the rest.
 
 It showed a cost that the cut hid, since there the middle bins of rivers are too small to count. While rivers rise, their unsure chances are 0.1 to 0.3 too low. They lagged before too, but less, and far fewer were unsure. Rivers alone, same seed:
 

@@ -51,7 +51,7 @@ for longer than `max_age_s`. So the group also looks for sensors that are due, a
 
 ## Results
 
-**The delay and the bytes met their targets. The CPU did not: watching took 130% of what polling did, and the target was 20%.** [The manual](../docs/watches.md#what-watches-cost) has the command and the figures.
+**The delay and the bytes met their targets. The CPU did not: watching took 130% of what polling did, and the target was 20%.** [The manual](../docs/apps/watches.md#what-watches-cost) has the command and the figures.
 It was one run, on a new seed. We also sampled the servers' threads every 10 s. These are cores over three servers, from the last two samples of each spell.
 
 | Threads | Traffic alone | With the watches | With the polling |

@@ -1,4 +1,4 @@
-# Prometheus alert rules for a cluster that is scraped as the job "harbinger". docs/monitoring.md says what to do about each.
+# Prometheus alert rules for a cluster that is scraped as the job "harbinger". docs/operating/monitoring.md says what to do about each.
 groups:
   - name: harbinger
     rules:

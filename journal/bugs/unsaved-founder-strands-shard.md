@@ -6,7 +6,7 @@
 
 **Fix.** It answers once the replica is durable. Until then the group is not created and holds nothing, and the plan is made again without a server whose disk takes no writes.
 
-**What failed first.** The fix moved every simulated run by some milliseconds, and a case of `StoredSampleAfterMoveTest` failed. The planner had read its sensor 27 s before the test asked for a read, so the sensor was resting, as [the planner's page](../../docs/contributing/planner.md) says. That test was mended.
+**What failed first.** The fix moved every simulated run by some milliseconds, and a case of `StoredSampleAfterMoveTest` failed. The planner had read its sensor 27 s before the test asked for a read, so the sensor was resting, as [the planner's page](../../docs/internals/planner.md) says. That test was mended.
 
 **Test.** `UnsavedFounderTest` fails without the fix. The seed is in `lab/failed-seeds.txt`.
 

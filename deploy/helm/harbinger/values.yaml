@@ -7,7 +7,7 @@ servers: 5
 # The secret that holds ca.pem, server.pem and operator.token.
 credentialsSecret: harbinger-credentials
 
-# For each server. These suit two million sensors: see docs/sizing.md. Leave 1 GiB of memory beside the heap.
+# For each server. These suit two million sensors: see docs/operating/sizing.md. Leave 1 GiB of memory beside the heap.
 cores: 4
 heap: 4g
 memory: 5Gi

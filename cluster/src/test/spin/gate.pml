@@ -1,6 +1,6 @@
 /*
  * One Raft group with the restart gate, fences and joint consensus, for the Spin model checker.
- * docs/contributing/replication.md explains the rules, and what this model leaves out. GateModelTest runs it.
+ * docs/internals/replication.md explains the rules, and what this model leaves out. GateModelTest runs it.
  *
  * Servers are numbered from 0, and a set of servers is a bit mask. All logs together form a tree of entries, so a log is
  * the number of its last entry. A message is a step that its receiver takes. What it answers is added at once to the

@@ -1,6 +1,6 @@
 /*
  * Reads without a leader, as an observer of gate.pml, which includes this under -DQUORUM_READS. QuorumReadModelTest runs it,
- * and docs/contributing/reads.md has the rule.
+ * and docs/internals/reads.md has the rule.
  *
  * The read begins as soon as some entry has been committed. A log that lacks that entry is stale, and must find no proof.
  * The read changes nothing, so it needs no steps of its own. Instead each stale log collects every server that has, at

@@ -5,7 +5,7 @@ package org.harbinger.api;
  * operator finalizes an upgrade. This build speaks all that are listed.
  *
  * <p>Add one for any change that the last release could not read, or would apply differently, and keep the change behind it.
- * docs/contributing/versions.md says how.
+ * docs/internals/versions.md says how.
  */
 public enum ClusterVersion {
     /** What a cluster uses once all its servers have been stopped and upgraded from 0.2.0 or before. */

@@ -93,7 +93,7 @@ public record Sensor(
      * Lets the sensor be armed. With the lab's firmware on every device, a city made 1.28 contacts a sensor-hour, and
      * had 98% of jumps right within 10 s. With stock CoAP it made 3.31, against 3.51 with no arms. Off by default,
      * since a device that does not keep to its arm can pass its budget or hide a change. Turn it on for a device that
-     * is known to keep to one. See journal/armed-reads.md, and docs/results.md for these figures.
+     * is known to keep to one. See journal/armed-reads.md, and docs/results/contacts.md for these figures.
      */
     public Sensor withReports(boolean canReport) {
         return new Sensor(

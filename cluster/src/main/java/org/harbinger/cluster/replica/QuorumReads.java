@@ -21,7 +21,7 @@ import org.harbinger.cluster.wire.Position;
  *
  * <p>The replica asks the other voters where their logs end. If a quorum, with itself, is no further ahead, then it could have
  * won their votes, and so it has all that a new leader must have. Nothing is promised or stored, and no clock is trusted.
- * docs/contributing/reads.md has the argument, and {@code quorum-read.pml} checks it.
+ * docs/internals/reads.md has the argument, and {@code quorum-read.pml} checks it.
  *
  * <p>It runs on the loop of {@link ReadRounds}, and knows its replica by its {@link LogTail}. An answer also counts for every
  * earlier round, which is how a lost message is made good.

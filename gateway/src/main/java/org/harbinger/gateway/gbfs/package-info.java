@@ -1,2 +1,2 @@
-/** Follows a bike-share system's GBFS feed: registers its stations, and pushes their counts. See docs/gbfs.md. */
+/** Follows a bike-share system's GBFS feed: registers its stations, and pushes their counts. See docs/sensors/gbfs.md. */
 package org.harbinger.gateway.gbfs;

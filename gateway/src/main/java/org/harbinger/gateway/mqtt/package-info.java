@@ -1,2 +1,2 @@
-/** Follows an MQTT broker, and pushes the readings in its messages. See docs/mqtt.md and journal/mqtt-bridge.md. */
+/** Follows an MQTT broker, and pushes the readings in its messages. See docs/sensors/mqtt.md and journal/mqtt-bridge.md. */
 package org.harbinger.gateway.mqtt;

@@ -13,7 +13,7 @@ import org.harbinger.index.metadata.wire.WatchReply;
  *
  * <p>The two rules here belong together. A restart hears so many seats that two of any majority are among them. A forced
  * recovery is either saved on such a majority, or else counts as a new cluster, which must assume that the old one still runs.
- * docs/contributing/replication.md has the argument.
+ * docs/internals/replication.md has the argument.
  *
  * @param newest the newest copy of the metadata on any server that answered
  * @param replies by server, from those that answered
