@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Harbinger
-  version: 0.2.0
+  version: 0.3.0
   description: >-
     Finds sensors whose current reading is in a range, without asking every sensor. Any server answers any request.
     A write returns once a majority of replicas has saved it, and is safe to repeat.
