@@ -51,7 +51,25 @@ for longer than `max_age_s`. So the group also looks for sensors that are due, a
 
 ## Results
 
-**The delay and the bytes met their targets. The CPU did not: watching took 130% of what polling did, and the target was 20%.** [The manual](../docs/apps/watches.md#what-watches-cost) has the command and the figures.
+**The delay and the bytes met their targets. The CPU did not: watching took 130% of what polling did, and the target was 20%.**
+
+We opened 30,000 watches of the peak's reliable queries over HTTP/2, beside its 3,000 queries a second, on three servers of four cores. It is one run on an otherwise idle 32-core AMD EPYC machine.
+
+```sh
+bin/harbinger trial scenarios/harborline-peak.yaml --traces traces --seed 60317 --fit quick --format json \
+  --pin 0-3,4-7,8-11 --warm-up 20s --duration 30s --sample 50 --watches 30000 --out runs/watches
+```
+
+| | Watching | Asking every 5 s | Target |
+|---|--:|--:|---|
+| Bodies, MB a second | 11.1 (2.0%) | 545 | 5%: met |
+| Cores added to the traffic's 2.5 | **2.5 (130%)** | 1.9 | 20%: **missed** |
+| From sending a push to its watchers, p50; p99, ms | 271; 511 | | p99 of 1,000: met |
+| From deciding on a probe, with the radio's own time, p50; p99, ms | 467; 1,231 | | The radio alone has a p99 of 900 |
+| The traffic's no-wait p99, which is 4.1 to 4.4 alone, ms | 6.5 | 4.1 | 10: met |
+
+The watches were opened over 20 s, and none was refused or ended. None of the 300 that were timed went blind. About a third of the watches' CPU was on the shards' and gateways' threads.
+
 It was one run, on a new seed. We also sampled the servers' threads every 10 s. These are cores over three servers, from the last two samples of each spell.
 
 | Threads | Traffic alone | With the watches | With the polling |
