@@ -67,7 +67,7 @@ class StressCommandTest {
         assertThat(targets.get("contacts over the fault-free ones").get("value").asDouble())
                 .isEqualTo(report.at("/orphaned/run/contacts").asDouble()
                         / report.at("/orphaned/twin/contacts").asDouble());
-        assertThat(targets.get("seconds until there are three copies")
+        assertThat(targets.get("seconds until every group has all its copies")
                         .get("value")
                         .asDouble())
                 .isBetween(1.0, 120.0);
@@ -75,6 +75,10 @@ class StressCommandTest {
                         .get("value")
                         .asInt())
                 .isEqualTo(Math.max(aboveTwin(report, twin, 1), aboveTwin(report, twin, 2)));
+        assertThat(folder.resolve("contacts.svg"))
+                .content()
+                .contains("all-three, seed 3", "<polyline")
+                .doesNotContain("NaN");
         // The run ends before the storm is five minutes old.
         assertThat(targets.get("slices failed from 5 minutes").get("met").asBoolean())
                 .isFalse();

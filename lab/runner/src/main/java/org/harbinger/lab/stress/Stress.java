@@ -110,7 +110,7 @@ public final class Stress {
                 && targets.stream().allMatch(Limit::met);
     }
 
-    /** Writes the replay's files with every gate and the targets, and {@code targets.txt}. Returns the text. */
+    /** Writes the replay's files with every gate and the targets, {@code targets.txt}, and a plot if there is a twin. Returns the text. */
     public String write(Path folder) throws IOException {
         ReportFiles files = run.files()
                 .besidePoll(poll)
@@ -121,6 +121,7 @@ public final class Stress {
         if (twin != null) {
             findings.contacts("The twin's", twin.report().contacts().byMinute());
             twin.files().write(folder.resolve("twin"));
+            plot(twin.report(), folder.resolve("contacts.svg"));
             count(files, findings, "herded", run.herded(), twin.herded());
             count(files, findings, "orphaned", run.orphaned(), twin.orphaned());
         }
@@ -129,6 +130,14 @@ public final class Stress {
         String summary = files.write(folder);
         Files.writeString(folder.resolve("targets.txt"), findings.toString());
         return summary + "\n" + findings;
+    }
+
+    private void plot(Report twins, Path file) throws IOException {
+        String title = report.scenario().name() + ", seed " + report.scenario().seed();
+        Files.writeString(
+                file,
+                ContactsPlot.of(
+                        title, report.contacts().byMinute(), twins.contacts().byMinute()));
     }
 
     private static void count(

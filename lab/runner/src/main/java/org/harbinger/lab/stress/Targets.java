@@ -138,7 +138,7 @@ final class Targets {
                 (double) orphaned.contacted() / spared.contacted(),
                 1.1);
         add("recovery", "seconds until answers are whole", (double) wholeAgainMillis / 1e3, 2);
-        add("recovery", "seconds until there are three copies", repairSeconds, 120);
+        add("recovery", "seconds until every group has all its copies", repairSeconds, 120);
     }
 
     private void judgeOutage(Event.Fault outage, Report twin) {
