@@ -26,3 +26,13 @@ Paris's file has `lastUpdatedOther` in place of `last_updated`, numeric ids, and
 The importer reads files twice and refuses a whole file on doubt, which suits a person at a terminal. A follower must carry on, so it has its own few lines for the five members. It writes only what differs, so a round with no change makes no registration.
 
 With the operator's token, a push can reach any sensor. Two systems that both number from 1 would silently feed each other's sensors, so a station is pushed only once its registration is confirmed.
+
+## Speed, as first measured
+
+Three servers, the feed's server and the gateway shared two cores.
+
+| Stations | From the start until all are registered and saved | Each later fetch, until it is saved (three runs) |
+|--:|--:|--:|
+| 23 | 3.2 s | 0.05 to 0.08 s |
+| 1,485 | 4.0 s | 0.1 to 0.3 s |
+| 50,000 | 19 s | 2.3 to 2.8 s |

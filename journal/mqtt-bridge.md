@@ -50,3 +50,14 @@ On two cores shared with three servers, the broker and the publisher, 20,000 mes
 
 **A wrong guess:** we expected 3.1.1 to crawl, since Mosquitto documents a window of 20 unacknowledged messages and only MQTT 5 can ask for more. With 2.0.11 it was as fast, and we did not find out why.
 MQTT 5 stays the default, since with it the window does not depend on the broker's default. The bridge takes about a quarter of the two cores.
+
+## Speed, as first measured
+
+Three servers, Mosquitto 2.0.11, the publisher and the bridge shared two cores. Each run sent one ChirpStack uplink for each of 20,000 sensors.
+
+| | Result |
+|---|--:|
+| QoS 1, three runs after a first that warmed up | 5,800 to 7,200 messages a second |
+| QoS 0, two runs | 8,300 to 9,000 messages a second |
+| The bridge's own CPU time, once warm | 55 to 80 µs a message |
+| One message, from starting `mosquitto_pub` until the API shows it | 41 ms, the median of 21 |

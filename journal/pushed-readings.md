@@ -134,3 +134,40 @@ Cores leave out the compilers, and the 0.2 of an idle cluster. With 5,000 a requ
 - A cache of each sensor's shard was not built. The directory's reads were about 1% of the samples, except for single readings.
 
 Not measured: 20,000 a second beside the queries of `harborline-peak`, with two million sensors. That needs twelve idle cores, and was [done later](sharing-packets.md#pushes).
+
+## What pushes cost, as first measured
+
+These are the cores that three servers used together, less their compilers' and the 0.2 that they use when idle. They held 240,000
+sensors in about 85 shards, answered no queries, and shared two cores with the Java client. Each row is one run.
+
+| Readings a second | In each request | Cores | Median time to the reply |
+|--:|--:|--:|--:|
+| 20,000 | 5,000 | 0.7 | 98 ms |
+| 20,000 | 1,000 | 1.2 | 79 ms |
+| 20,000 | 100 | 1.2 | 271 ms |
+| 1,000 | 1 | 1.3 | Over a second, since the cores were full |
+
+By itself, a request of one reading took 9 ms, and one of 1,000 took 43 ms. `harbinger push` sent a file of 240,000 in 6 s.
+While several requests are open, a server gathers their readings for up to 200 ms, so that they share log entries.
+
+Three servers of four cores, with two million sensors, kept up with 20,000 readings a second beside the queries of `harborline-peak`. That is a `trial` with
+`uplinks: {share: 1, every: 97s}` and the Java client, on an otherwise idle 32-core machine. Each cell has two clusters, which ran side by side and were timed for 9 s.
+
+| Queries a second | Cores outside the query threads and compilers | p99 with `wait_ms=0` |
+|--:|--:|--:|
+| 3,000 | 2.0 and 1.8 | 5 ms in both |
+| 12,000 | 3.1 and 3.0 | 13 and 15 ms, which misses the bound of 10 |
+
+## What pushes save, as first measured
+
+In the lab's `day-uplinks`, every sensor also pushes its value each quarter of an hour. The figures are our own reads for each sensor and hour,
+without those four uplinks. Each is one replay of seed 12 on one server, and no promise was broken.
+
+| | Bays | Docks | Air | Rivers | City | Gates |
+|---|--:|--:|--:|--:|--:|---|
+| `stress scenarios/day-uplinks.yaml` | 1.68 | 2.25 | 2.25 | 1.43 | **1.81** | All pass |
+| A quarter of that city, from 04:00 to noon | 1.78 | 2.59 | 2.93 | 1.18 | 2.01 | All pass |
+| The same without uplinks | 3.01 | 4.53 | 5.15 | 4.75 | 3.57 | All pass |
+| The same with uplinks, by the best baseline | 2.43 | 8.17 | 8.79 | 1.33 | 3.93 | Only `quality` is asked |
+
+The target is 60% of the reads without uplinks, and the quarter makes 56%. It has not been judged on five seeds.

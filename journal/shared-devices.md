@@ -53,3 +53,7 @@ The recount now also runs in clusters with no devices, and costs one listing of 
 ## Arms
 
 A sensor with a device cannot be armed. A removed sensor's arm cannot be cancelled, and an arm's repeats alone can exceed a budget under 6, so small shares could not be kept.
+
+## The cost of registering
+
+On one server that shared two cores with `import`, 30,000 sensors took 7.0 to 11.2 s with a device for each pair, and 7.0 to 8.8 s without (three runs each).
