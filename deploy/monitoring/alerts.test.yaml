@@ -31,27 +31,37 @@ tests:
         alertname: HarbingerImpaired
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Some writes fail or some answers are incomplete"}
+            exp_annotations:
+              summary: "Some writes fail or some answers are incomplete"
+              runbook: docs/operating/runbooks/README.md
       - eval_time: 35m
         alertname: HarbingerServerDown
         exp_alerts:
           - exp_labels: {severity: warning, job: harbinger, instance: s1}
-            exp_annotations: {summary: "s1 is not serving"}
+            exp_annotations:
+              summary: "s1 is not serving"
+              runbook: docs/operating/runbooks/server-down.md
       - eval_time: 35m
         alertname: HarbingerDiskFull
         exp_alerts:
           - exp_labels: {severity: critical, instance: s2}
-            exp_annotations: {summary: "The disk of s2 takes no writes"}
+            exp_annotations:
+              summary: "The disk of s2 takes no writes"
+              runbook: docs/operating/runbooks/disk-full.md
       - eval_time: 35m
         alertname: HarbingerIncompleteAnswers
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Over 0.1% of searches get an incomplete answer"}
+            exp_annotations:
+              summary: "Over 0.1% of searches get an incomplete answer"
+              runbook: docs/operating/runbooks/README.md
       - eval_time: 35m
         alertname: HarbingerSearchesRefused
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Over 1% of searches are refused"}
+            exp_annotations:
+              summary: "Over 1% of searches are refused"
+              runbook: docs/operating/runbooks/searches-refused.md
 
   - name: no leader
     interval: 1m
@@ -62,7 +72,9 @@ tests:
         alertname: HarbingerNoLeader
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No server leads the cluster"}
+            exp_annotations:
+              summary: "No server leads the cluster"
+              runbook: docs/operating/runbooks/lost-majority.md
 
   - name: trouble in the field, seen partly by each server
     interval: 1m
@@ -79,24 +91,34 @@ tests:
         alertname: HarbingerDegraded
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The cluster has less to spare than usual"}
+            exp_annotations:
+              summary: "The cluster has less to spare than usual"
+              runbook: docs/operating/runbooks/README.md
       - eval_time: 35m
         alertname: HarbingerGatewaySilent
         exp_alerts:
           - exp_labels: {severity: warning, gateway: south}
-            exp_annotations: {summary: "Gateway south does not answer"}
+            exp_annotations:
+              summary: "Gateway south does not answer"
+              runbook: docs/operating/runbooks/gateways.md
       - eval_time: 35m
         alertname: HarbingerGatewayBusy
         exp_alerts:
           - exp_labels: {severity: warning, gateway: north}
-            exp_annotations: {summary: "Gateway north is near its capacity"}
+            exp_annotations:
+              summary: "Gateway north is near its capacity"
+              runbook: docs/operating/runbooks/gateways.md
       - eval_time: 35m
         alertname: HarbingerSensorsSilent
         exp_alerts:
           - exp_labels: {severity: warning, kind: bike-dock}
-            exp_annotations: {summary: "Over 5% of bike-dock sensors do not answer"}
+            exp_annotations:
+              summary: "Over 5% of bike-dock sensors do not answer"
+              runbook: docs/operating/runbooks/silent-sensors.md
       - eval_time: 35m
         alertname: HarbingerBudgetsSpent
         exp_alerts:
           - exp_labels: {severity: warning, kind: bike-dock}
-            exp_annotations: {summary: "Over 5% of bike-dock sensors have no reads left"}
+            exp_annotations:
+              summary: "Over 5% of bike-dock sensors have no reads left"
+              runbook: docs/operating/runbooks/budgets-spent.md

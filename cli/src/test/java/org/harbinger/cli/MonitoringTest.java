@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
@@ -35,6 +36,22 @@ class MonitoringTest {
     void eachAlertFiresWhenItShould() throws Exception {
         assertThat(output(new ProcessBuilder("promtool", "test", "rules", FILES + "/alerts.test.yaml")))
                 .contains("SUCCESS");
+    }
+
+    @Test
+    void eachAlertLeadsToARunbookThatNamesIt() throws Exception {
+        List<String> alerts = Pattern.compile("- alert: ")
+                .splitAsStream(Files.readString(FILES.resolve("alerts.yaml")))
+                .skip(1)
+                .toList();
+
+        assertThat(alerts).isNotEmpty();
+        for (String alert : alerts) {
+            String name = alert.lines().findFirst().orElseThrow();
+            Matcher runbook = Pattern.compile("runbook: (\\S+)").matcher(alert);
+            assertThat(runbook.find()).as("%s has a runbook", name).isTrue();
+            assertThat(Files.readString(Path.of("..", runbook.group(1)))).contains(name);
+        }
     }
 
     @Test
