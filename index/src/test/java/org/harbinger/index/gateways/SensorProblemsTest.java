@@ -37,6 +37,8 @@ class SensorProblemsTest {
                         .contacts())
                 .isEmpty();
         assertThat(problems()).containsExactly("At gateway north, the device list lacks the sensor. Sensors: d.");
+        // A gateway reloads its list, and a restart would cost it every arm.
+        assertThat(cluster.status().problems().getFirst().action()).doesNotContain("restart");
         assertThat(cluster.status().health()).isEqualTo(ClusterStatus.Health.HEALTHY);
 
         cluster.radios = cluster::plainRadio;
