@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rows of docs/operating/security.md's tables that a real server with a small heap reaches only with {@link Levers}. */
+/** The rows of docs/reference/limits.md's tables that a real server with a small heap reaches only with {@link Levers}. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HeldUpLimitsTest {
     private static final String REFUSED = "\"status\":429";

@@ -49,7 +49,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The tables of docs/operating/security.md, on a real server with a small heap, over both versions of HTTP. Those that it reaches
+ * The tables of docs/reference/limits.md, on a real server with a small heap, over both versions of HTTP. Those that it reaches
  * only when it is held up are in {@link HeldUpLimitsTest}.
  */
 @Timeout(300)
