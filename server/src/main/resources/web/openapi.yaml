@@ -4,9 +4,15 @@ info:
   version: 0.3.0
   description: >-
     Finds sensors whose current reading is in a range, without asking every sensor. Any server answers any request.
+    To begin, try `GET /v1/search?kind=bike-dock&lat=51.5&lon=-0.12&radius=2km&gte=5`.
+
+
+    An app sends its key in `X-Api-Key`. Writes need the operator's token, as `Authorization: Bearer TOKEN`.
     A write returns once a majority of replicas has saved it, and is safe to repeat.
-    Replies under /v1 carry `Harbinger-Generation: CLUSTER.NUMBER`. Discard one whose number is below the highest that you have seen
-    for the same cluster, and ask another server: it comes from a server that a forced recovery has left behind.
+
+
+    Replies under /v1 carry `Harbinger-Generation: CLUSTER.NUMBER`. If the number is below the highest that you have seen
+    for that cluster, the reply comes from a server that a forced recovery has left behind. Discard it, and ask another server.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{operator: []}]
 
@@ -16,22 +22,22 @@ paths:
       - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
       - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
       - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
-      - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
-      - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
-      - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
-      - {name: gt, in: query, schema: {type: number}, description: "Above"}
-      - {name: lte, in: query, schema: {type: number}, description: "At most"}
-      - {name: lt, in: query, schema: {type: number}, description: "Below"}
-      - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "Every sensor in scope, the nearest matches, or totals only"}
-      - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long to wait for sensors; 1000, or 0 for count"}
-      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "Accept a forecast at this probability. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified. It may keep its place, unchecked, if it is the only late one and its probability is at least 0.99."}
-      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
-      - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The kind's by default; a stricter one spends the app's allowance for verification."}
-      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "Matches for top (10), or sensors on a page (10000)"}
+      - {name: radius, in: query, schema: {type: string}, description: "The circle's radius, as a great-circle distance. It is in metres, or has a unit, as in 500m or 2km."}
+      - {name: bbox, in: query, schema: {type: string}, description: "A box in place of a circle, as west,south,east,north. If west is above east, it crosses the antimeridian."}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value"}
+      - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
+      - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
+      - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
+      - {name: mode, in: query, schema: {enum: [reliable, top, count], default: reliable}, description: "reliable lists every sensor of the kind in the area, top lists the nearest matches, and count gives only totals."}
+      - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "How long the search may wait for sensors to reply. The default is 1000, or 0 for count."}
+      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, maximum: 1, default: 0.9}, description: "A forecast with at least this probability is a predicted match. With 1, a search that may wait neither accepts nor rejects on a forecast. In top, a sensor whose reply is late then gives way to a farther one that is verified. It may keep its place, unchecked, if it is the only late one and its probability is at least 0.99."}
+      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "A sensor with a lower probability is rejected. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
+      - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "A sensor whose last reading is older is read, or else is unchecked. The default is the kind's. A lower one spends the app's allowance for verification."}
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000}, description: "For top, the number of matches, which is 10 by default. Otherwise the sensors on a page, 10000 by default."}
       - {name: slack_m, in: query, schema: {type: number, minimum: 0, default: 0}, description: "Only for top, in an area that is ranked by distance. Take a match up to this many metres farther than the nearest, if that spares a read."}
-      - {name: cursor, in: query, schema: {type: string}, description: "From the address in `next`"}
+      - {name: cursor, in: query, schema: {type: string}, description: "Where the page starts. It comes in the previous page's `next`."}
       - {name: format, in: query, schema: {enum: [json, geojson, binary, packed]}, description: "Overrides Accept. All but binary round coordinates to nine places and distances down to centimetres. Binary ignores `fields`."}
-      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. Not with at."}
+      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. It cannot be combined with `at`."}
       - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about a time in the next hour. One that is over 5 s past is refused."}
       - {name: fields, in: query, schema: {type: string}, description: "The members of each row, such as id,label,probability. The id always comes, and a verified label brings verified_for_ms. By default, all but name, attributes, expected, low and high. Rejected sensors get those last three too, and lat and lon if they are named."}
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves out the list of rejected sensors. places gives them their lat and lon; the binary forms need it even if fields names those."}
@@ -89,19 +95,19 @@ paths:
       - {name: kind, in: query, required: true, example: bike-dock, schema: {type: string}, description: "Such as parking-bay, bike-dock, air-monitor or river-gauge"}
       - {name: lat, in: query, schema: {type: number, minimum: -90, maximum: 90}, description: "The circle's centre"}
       - {name: lon, in: query, schema: {type: number, minimum: -180, maximum: 180}, description: "The circle's centre"}
-      - {name: radius, in: query, schema: {type: string}, description: "By great-circle distance. Metres, or with a unit: 500m, 2km"}
-      - {name: bbox, in: query, schema: {type: string}, description: "west,south,east,north; instead of a circle. A west above its east crosses the antimeridian."}
-      - {name: gte, in: query, example: 5, schema: {type: number}, description: "At least"}
-      - {name: gt, in: query, schema: {type: number}, description: "Above"}
-      - {name: lte, in: query, schema: {type: number}, description: "At most"}
-      - {name: lt, in: query, schema: {type: number}, description: "Below"}
+      - {name: radius, in: query, schema: {type: string}, description: "The circle's radius, as a great-circle distance. It is in metres, or has a unit, as in 500m or 2km."}
+      - {name: bbox, in: query, schema: {type: string}, description: "A box in place of a circle, as west,south,east,north. If west is above east, it crosses the antimeridian."}
+      - {name: gte, in: query, example: 5, schema: {type: number}, description: "A match has at least this value"}
+      - {name: gt, in: query, schema: {type: number}, description: "A match is above this value"}
+      - {name: lte, in: query, schema: {type: number}, description: "A match has at most this value"}
+      - {name: lt, in: query, schema: {type: number}, description: "A match is below this value"}
       - {name: mode, in: query, schema: {enum: [reliable]}}
       - {name: wait_ms, in: query, schema: {type: integer, minimum: 0, maximum: 4000}, description: "It has no effect. The snapshot does not wait, and readings follow as changes."}
-      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.9}, description: "Accept a forecast at this probability"}
-      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "Reject under this probability. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
+      - {name: confidence, in: query, schema: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.9}, description: "A forecast with at least this probability is a predicted match"}
+      - {name: reject_below, in: query, schema: {type: number, minimum: 0, maximum: 1, default: 0.1}, description: "A sensor with a lower probability is rejected. With 0 none is, and an unlikely sensor is unchecked, with its low probability."}
       - {name: max_age_s, in: query, schema: {type: integer, minimum: 1, maximum: 31536000}, description: "How soon a change must be noticed: each sensor is read at least this often, or else is unchecked. The kind's by default. One that the budgets cannot meet is refused."}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}, description: "A watch with more sensors in scope is refused, or ended"}
-      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Labels are always for this many seconds after the present. Not with at."}
+      - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Labels are always for this many seconds after the present. It cannot be combined with `at`."}
       - {name: at, in: query, schema: {type: string, format: date-time}, description: "Labels are for this time in the next hour. The watch ends once it has passed."}
       - {name: fields, in: query, schema: {type: string}, description: "The members of each row, as in a search"}
       - {name: rejected, in: query, schema: {enum: [list, places, count], default: list}, description: "count leaves the rejected sensors out of the snapshot, but not out of changes. places gives them their lat and lon."}
@@ -276,7 +282,7 @@ paths:
         - {name: gt, in: query, schema: {type: number}}
         - {name: lte, in: query, schema: {type: number}}
         - {name: lt, in: query, schema: {type: number}}
-        - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. Not with at."}
+        - {name: in_s, in: query, schema: {type: number, minimum: 0, maximum: 3600}, description: "Asks about this many seconds later. It cannot be combined with `at`."}
         - {name: at, in: query, schema: {type: string, format: date-time}, description: "Asks about a time in the next hour. One that is over 5 s past is refused."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Estimate"}}}}
@@ -657,7 +663,7 @@ paths:
       operationId: beginBackup
       tags: [Cluster]
       summary: Begin a backup
-      description: Call it before listing the sensors. By the mark that it gives, the cluster can later tell whether it has gained a sensor since.
+      description: Call it before listing the sensors. It returns a mark, by which the cluster can later tell whether a sensor was added after the backup began.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/BackupStart"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -850,7 +856,7 @@ components:
       properties:
         type: {const: FeatureCollection}
         features: {type: array, items: {$ref: "#/components/schemas/Feature"}}
-        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "Grouped by label; in rank order for top"}
+        candidates: {type: array, items: {$ref: "#/components/schemas/Candidate"}, description: "The sensors that are not rejected. Only top puts them in rank order."}
         rejected: {type: array, items: {$ref: "#/components/schemas/Rejected"}}
         counts: {$ref: "#/components/schemas/Counts"}
         expected_matches: {type: number, description: "The sum of the probabilities behind the counts"}
@@ -896,9 +902,9 @@ components:
       properties:
         id: {type: string}
         label: {enum: [verified-match, predicted-match, unchecked], description: "A sensor is unchecked, however sure its forecast is, after two misses in a row, while stuck, and when unread for max_age_s"}
-        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "budget includes the few seconds of rest after each read, an app's spent ration, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
+        reason: {enum: [budget, gateway-busy, no-reply, not-waited, not-worth-a-read, no-model, shard-unavailable], description: "Why an unchecked sensor was not read. `budget` includes the few seconds of rest after each read, an app's spent allowance of reads, and a paused sensor or gateway. In a complete answer, shard-unavailable means that the shard could not start a read just then."}
         verified_for_ms: {type: integer, description: "How long it stays verified, counted from when the request reached the server. It passes 5000 if the search waited for the reading."}
-        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast, rounded down to four places, from 0.0001 to 0.9999; 0 if out of service, and null if there is no evidence. A verified entry has one to fall back on."}
+        probability: {type: [number, "null"], minimum: 0, maximum: 1, description: "The forecast probability of a match, from 0.0001 to 0.9999, rounded down to four places. It is 0 if the sensor is out of service, and null if there is no evidence. A verified entry has one to fall back on."}
         age_s: {type: integer, description: "The age of the newest reading behind the forecast, imported history included. A report counts as 10 s old when it is heard."}
         lat: {type: number, description: "Absent in GeoJSON"}
         lon: {type: number, description: "Absent in GeoJSON"}
@@ -926,7 +932,7 @@ components:
       required: [value, seq, taken_at]
       properties:
         value: {type: number}
-        seq: {type: integer, description: "Higher for each later contact with the sensor"}
+        seq: {type: integer, description: "The sequence number, which is higher for each later reading of the sensor"}
         taken_at: {type: string, format: date-time}
     Counts:
       type: object
@@ -949,15 +955,15 @@ components:
         lat: {type: number}
         lon: {type: number}
         name: {type: string, description: "Up to 256 bytes"}
-        capacity: {type: integer, description: "The most that a count can reach; 0 if unknown. A count over twice this and 10 is no reading."}
+        capacity: {type: integer, description: "The most that a count can reach; 0 if unknown. A count that is more than 10 above twice this is not taken as a reading."}
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "It can be armed to report a crossing"}
+        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
-        attributes: {$ref: "#/components/schemas/Attributes", description: "Replace all that it has"}
-        attribute_changes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
-        same_sensor: {type: boolean, description: "Refuse it if the id belongs to a sensor over 1 km away or of another kind"}
+        attributes: {$ref: "#/components/schemas/Attributes", description: "These replace all of the sensor's attributes"}
+        attribute_changes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
+        same_sensor: {type: boolean, description: "If true, the write is refused if the id belongs to a sensor over 1 km away or of another kind"}
     Attributes:
       type: object
       description: At most 1,024 bytes in all, with 64 for a key and 255 for a value
@@ -969,10 +975,10 @@ components:
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "It can be armed to report a crossing"}
+        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
         name: {type: string}
-        attributes: {$ref: "#/components/schemas/Attributes", description: "Laid over those that it has; an empty value removes its key"}
+        attributes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
     SensorState:
       type: object
       required: [id, kind, gateway, lat, lon, name, capacity, reads_per_hour, paused, out_of_service, reports, attributes, version, reading, reads_left, misses, stuck, answered_out_of_service, model_version]
@@ -987,7 +993,7 @@ components:
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "It can be armed to report a crossing"}
+        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
         device: {type: string, description: "Only if it shares a battery with other sensors"}
         attributes: {$ref: "#/components/schemas/Attributes"}
         version: {type: integer}
@@ -998,7 +1004,7 @@ components:
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
         liabilities:
           type: object
-          description: Only if its arms have left it with any. A restore keeps them.
+          description: What earlier requests to report (arms) still cost its budget. It is absent if there is nothing. A restore keeps it.
           properties:
             arm_budget: {type: integer, description: "The greater budget for which an arm that it may still hold was made, or 0"}
             abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
@@ -1025,12 +1031,12 @@ components:
         id: {type: string}
         kind: {type: string}
         unit: {type: string}
-        expected: {type: [number, "null"], description: "For two states, the chance of 1"}
+        expected: {type: [number, "null"], description: "The value to expect. For two states, it is the probability of 1."}
         low: {type: [number, "null"]}
         high: {type: [number, "null"]}
         coverage: {type: number, description: "The least chance that the value is from low to high"}
-        age_s: {type: [integer, "null"], description: "Of its newest reading, history included"}
-        probability: {type: [number, "null"], description: "Of the range, if one was given"}
+        age_s: {type: [integer, "null"], description: "The age of its newest reading, imported history included"}
+        probability: {type: [number, "null"], description: "The probability that the value is in the range, if one was given"}
         doubt: {enum: [out-of-service, no-evidence, silent, stuck, old-evidence, null], description: "Why a search would not go by this forecast"}
         forecast_for: {type: [string, "null"], format: date-time, description: "The later time that was asked about"}
     SensorPage:
@@ -1132,7 +1138,7 @@ components:
       properties:
         id: {type: string, description: "Required in bulk"}
         address: {type: string, description: "host:port. Left out or empty for a source that only pushes readings."}
-        reads_per_s: {type: number, description: "What it can relay. Required with an address."}
+        reads_per_s: {type: number, description: "How many reads a second it can relay. Required with an address."}
         paused: {type: boolean}
         silent: {type: boolean, description: "Only in the list: it has sensors, and does not answer"}
     GatewayChange:
@@ -1148,7 +1154,7 @@ components:
     KeyInput:
       type: object
       properties:
-        queries_per_s: {type: number, description: "On each server. Required, unless the key pushes."}
+        queries_per_s: {type: number, description: "The key's quota on each server. Required, unless the key pushes."}
         push: {type: string, description: "The gateway for whose sensors it may push readings. On an existing key, a change needs new_secret."}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
         proposed_secret: {type: string, minLength: 32, maxLength: 256, description: "A random secret, in case one is made. A repeat with the same one shows it again."}
@@ -1262,9 +1268,9 @@ components:
       required: [seconds, queries, missed, "false", poller_missed, poller_false, unchecked, calibration_error, surprise]
       properties:
         seconds: {type: integer}
-        queries: {type: integer, description: "A herd counts as a few"}
-        missed: {type: [number, "null"], description: "True matches that were not claimed"}
-        "false": {type: [number, "null"], description: "Claims that did not match"}
+        queries: {type: integer, description: "A burst of nearly identical queries counts as a few"}
+        missed: {type: [number, "null"], description: "The share of true matches that answers left out"}
+        "false": {type: [number, "null"], description: "The share of reported matches that were not true"}
         poller_missed: {type: [number, "null"], description: "The same for polling every quality_poll_s"}
         poller_false: {type: [number, "null"]}
         unchecked: {type: [number, "null"]}
@@ -1316,7 +1322,7 @@ components:
       required: [id, holds, leader, members, copies, sensors, queries_per_s]
       properties:
         id: {type: integer}
-        holds: {type: string, description: "map, directory, or a shard's kind"}
+        holds: {type: string, description: "`map` for the cluster metadata, `directory`, or a shard's kind"}
         leader: {type: string, description: "Empty if it has none"}
         members: {type: array, items: {type: string}}
         copies: {type: integer, description: "Replicas that are up to date"}
@@ -1339,7 +1345,7 @@ components:
         replicas: {type: integer, enum: [3, 5], description: "The most copies of each shard. Five outlive two failures at once, and three take less heap."}
         metadata_replicas: {type: integer, enum: [3, 5], description: "The same for the metadata and the directory"}
         dead_after_s: {type: integer, description: "How long a server may be silent before its replicas are rebuilt"}
-        app_reads_per_hour: {type: number, description: "The reads a sensor-hour that one app's ordinary queries may keep up among 2,000 to 4,000 neighbouring sensors, after savings of 30 reads each. From 0.1 to 30, which rations no app."}
+        app_reads_per_hour: {type: number, description: "How many reads an hour one app's ordinary searches may cause for each sensor, averaged over 2,000 to 4,000 neighbours. An app can also save up 30 reads for each sensor. It ranges from 0.1 to 30, and 30 limits no app."}
     Draining:
       type: object
       required: [draining]
