@@ -202,13 +202,15 @@ final class Gatekeeper implements HttpFront.Guard {
         if (authorization == null || !isBearer(authorization)) {
             throw unauthorized("Authorization", "this needs the operator's token, as 'Authorization: Bearer TOKEN'");
         }
+        String token = authorization.substring(BEARER.length()).strip();
         // Hashes are compared, so the time taken says nothing of the token.
-        String given = Secrets.hash(authorization.substring(BEARER.length()).strip());
+        String given = Secrets.hash(token);
         List<String> replaced = access == Route.Access.RECOVERING_OPERATOR
                 ? OperatorTokens.replacedByRecovery(node.topology())
                 : List.of();
         if (!standsFor(given, expected) && replaced.stream().noneMatch(hash -> standsFor(given, hash))) {
-            throw refusedByMetadata("Authorization", "that is not the operator's token");
+            String hint = Secrets.looksLikeApiKey(token) ? "; it looks like an API key, which goes in " + API_KEY : "";
+            throw refusedByMetadata("Authorization", "that is not the operator's token" + hint);
         }
     }
 

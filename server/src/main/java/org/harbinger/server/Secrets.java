@@ -13,6 +13,7 @@ import org.harbinger.api.Refusal;
 public final class Secrets {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern FORM = Pattern.compile("[!-~]{32,256}");
+    private static final String KEY_PREFIX = "hbk_";
 
     private Secrets() {}
 
@@ -22,7 +23,11 @@ public final class Secrets {
     }
 
     public static String newApiKey() {
-        return generate("hbk_");
+        return generate(KEY_PREFIX);
+    }
+
+    static boolean looksLikeApiKey(String secret) {
+        return secret.startsWith(KEY_PREFIX);
     }
 
     private static String generate(String prefix) {

@@ -71,6 +71,16 @@ class GatekeeperTest {
     }
 
     @Test
+    void shouldSayWhereAKeyGoesIfItIsSentAsAToken() {
+        String hash = Secrets.hash("first");
+
+        assertThatThrownBy(() -> gatekeeper.checkOperator(APP, hash, "Bearer " + Secrets.newApiKey()))
+                .hasMessageEndingWith("which goes in X-Api-Key");
+        assertThatThrownBy(() -> gatekeeper.checkOperator(APP, hash, "Bearer " + Secrets.newOperatorToken()))
+                .hasMessage("that is not the operator's token");
+    }
+
+    @Test
     void shouldNeitherTakeNorRefuseARevokedKeyUntilThatIsSaved() {
         await(node.admin().putKey(new ApiKey("other", Secrets.hash("kept"), 1_000)));
         machines.getFirst().disk().setFullFor("map.c");
