@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.harbinger.api.Query;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
@@ -38,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one index server: its routes, who may call them, and its metrics. */
 public final class ApiServer implements AutoCloseable {
-    private static final Duration DRAIN_TIMEOUT = Duration.ofMillis(Query.MAX_WAIT_MILLIS + 1_000L);
-
     private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(10);
     private static final long METADATA_PAUSE_NANOS = 100_000_000;
 
@@ -142,15 +139,39 @@ public final class ApiServer implements AutoCloseable {
 
     /** Warns load balancers, sends clients elsewhere, hands over the node's leaderships, and answers the requests under way. Blocks. */
     public void drain() {
-        if (node.topology().servers().size() > 1) {
-            stopNotice.give(time -> new CompletableFuture<Boolean>()
-                    .completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS)
-                    .join());
+        GracefulStop.run(new StopSteps(), System::nanoTime);
+    }
+
+    private final class StopSteps implements GracefulStop.Steps {
+        private CompletableFuture<Void> handover = new CompletableFuture<>();
+
+        @Override
+        public void warnLoadBalancers() {
+            if (node.topology().servers().size() > 1) {
+                stopNotice.give(time -> after(time).join());
+            }
         }
-        front.beginDraining();
-        watches.stop();
-        node.leave().join();
-        front.finishDraining(DRAIN_TIMEOUT);
+
+        @Override
+        public void stopListening() {
+            front.beginDraining();
+            watches.stop();
+            handover = node.leave();
+        }
+
+        @Override
+        public void awaitHandover(Duration patience) {
+            CompletableFuture.anyOf(handover, after(patience)).join();
+        }
+
+        @Override
+        public void answerRequestsUnderWay(Duration patience) {
+            front.finishDraining(patience);
+        }
+
+        private static CompletableFuture<Boolean> after(Duration time) {
+            return new CompletableFuture<Boolean>().completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS);
+        }
     }
 
     List<Route> routes() {
