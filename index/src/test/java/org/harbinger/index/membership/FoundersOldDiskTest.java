@@ -51,6 +51,18 @@ class FoundersOldDiskTest {
     }
 
     @Test
+    void shouldSendCallersElsewhereWhileItWaitsForItsSeeds() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.start("s0", List.of("s0", "s1", "s2"));
+        cluster.runSeconds(20);
+        assertThat(cluster.node("s0").isCutOff()).isTrue();
+
+        MetadataWaits.goOn(cluster);
+
+        assertThat(cluster.node("s0").isCutOff()).isFalse();
+    }
+
+    @Test
     void shouldGoOnWithoutThoseSeedsIfTheOperatorSaysSo() {
         cluster.running().forEach(server -> cluster.machine(server).losePower());
         cluster.start("s0", List.of("s0", "s1", "s2"));
