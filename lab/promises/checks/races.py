@@ -27,6 +27,11 @@ def check(history: History, verdict: Verdict) -> None:
             allowed = [value] if status == 200 else [before] if 400 <= status < 500 or status < 0 else [value, before]
             holds = found.get(part) in allowed and found.get("round") == e["base"]["round"]
             verdict.expect("P44", "changes to one sensor at once keep each other's fields", holds, part, e)
+    for e in filter(lambda e: is_judged(history, e), history.of("conditional")):
+        winners = list(e["statuses"].values()).count(200)
+        verdict.expect("P114", "at most one of several writes to one version succeeds", winners <= 1, e)
+        if history.is_calm(e["t0"], e["t1"]):
+            verdict.expect("P114", "one of them does, outside faults", winners, e)
     for e in history.of("held"):
         verdict.expect("P92", "a held write is refused", e["status"] != 200, e)
         if is_judged(history, e):

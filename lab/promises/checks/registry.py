@@ -4,6 +4,7 @@ import collections
 from collections.abc import Iterable, Sequence
 
 import city
+import fleet
 from checks.history import History
 from checks.register import Register
 from checks.shown import Shown
@@ -93,7 +94,8 @@ def check(history: History, verdict: Verdict) -> None:
         verdict.expect(
             "P63",
             "a backup has the kinds and the gateways",
-            set(city.KINDS) <= set(backup["kinds"]) and set(city.GATEWAYS) == set(backup["gateways"]) - _RACED,
+            set(city.KINDS) <= set(backup["kinds"])
+            and set(city.GATEWAYS) == set(backup["gateways"]) - _RACED - set(fleet.GATEWAYS),
             backup["file"],
         )
         for id, state in backup["sensors"]:

@@ -55,6 +55,8 @@ def check_lone_fault(search: Search, fault: Event, page: Page, whole: object, se
         search.expect("P57", "SIGTERM disturbs no search, and answers those under way", whole, *seen)
     elif name == "lose packets" and fault["percent"] <= 10:
         search.expect("P29", "whole while a server loses up to 10% of its packets", whole, *seen)
+    elif name == "kill two" and not hurt and fault["t0"] + 2000 < t0 < fault["t1"]:
+        search.expect("P115", "whole 2 s after two servers die at once", whole, *seen)
     elif name == "kill all":
         listening = [
             e["t1"]

@@ -47,9 +47,14 @@ class Api:
         self.http, self.save, self.keys, self._token = http, recorder.save, list(keys), token
 
     def operate(
-        self, method: str, path: str, body: Json | list[Json] | None = None, ticket: str | None = None, **options: Any
+        self,
+        method: str,
+        path: str,
+        body: Json | list[Json] | None = None,
+        headers: dict[str, str] | None = None,
+        **options: Any,
     ) -> tuple[Exchange, Any]:
-        headers = {"Authorization": "Bearer " + self._token.get(), **({"Harbinger-Ticket": ticket} if ticket else {})}
+        headers = {"Authorization": "Bearer " + self._token.get(), **(headers or {})}
         return self.http.call(method, path, body, headers, **options)
 
     def search(

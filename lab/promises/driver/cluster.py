@@ -26,7 +26,14 @@ def url(server: int) -> str:
     return f"http://{address(server)}:{HTTP_PORT}"
 
 
-def _kill(process: Process | None) -> None:
+def java(program: str) -> list[str]:
+    """The words that run one of the driver's Java programs."""
+    jdk = subprocess.check_output([ROOT + "/bin/find-jdk"], text=True).strip()
+    flags = "-Xmx250m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"
+    return [jdk + "/bin/java", *flags, "-cp", ROOT + "/cli/target/harbinger.jar", f"{HERE}/{program}.java"]
+
+
+def kill(process: Process | None) -> None:
     if process:
         process.kill()
         process.wait()
@@ -54,7 +61,7 @@ class Cluster:
 
     def close(self) -> None:
         for process in *self._processes.values(), self._field, self._java:
-            _kill(process)
+            kill(process)
 
     def note(self, op: str, **event: Any) -> None:
         words = [
@@ -68,7 +75,7 @@ class Cluster:
     def start(self, n: int, *more: str) -> None:
         self.note("process", did="start", server=n)
         seeds = ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in self.servers)
-        self._processes[n] = self._spawn(
+        self._processes[n] = self.spawn(
             f"s{n}",
             self.heap,
             *self.network.inside(n),
@@ -107,7 +114,7 @@ class Cluster:
             try:
                 process.wait(30)
             except subprocess.TimeoutExpired:
-                _kill(process)
+                kill(process)
             self._save("process", did="exit", server=n, t0=now())
 
     def revive(self) -> None:
@@ -177,7 +184,7 @@ class Cluster:
 
     def start_field(self) -> None:
         traces = ["--traces", os.path.abspath(folder)] if (folder := os.environ.get("TRACES")) else []
-        self._field = self._spawn(
+        self._field = self.spawn(
             "field",
             "400m",
             *self.network.inside(FIELD),
@@ -197,7 +204,7 @@ class Cluster:
         )
 
     def kill_field(self) -> None:
-        _kill(self._field)
+        kill(self._field)
 
     def tell_field(self, command: str) -> None:
         assert self._field
@@ -205,18 +212,11 @@ class Cluster:
 
     def start_java_client(self, key: str) -> None:
         """It stops when its input closes."""
-        java = subprocess.check_output([ROOT + "/bin/find-jdk"], text=True).strip() + "/bin/java"
         spots = " ".join(f"{lat},{lon}" for lat, lon in city.SPOTS)
-        self._java = self._spawn(
+        self._java = self.spawn(
             "java-client",
             "",
-            java,
-            "-Xmx250m",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "-cp",
-            ROOT + "/cli/target/harbinger.jar",
-            HERE + "/JavaApp.java",
+            *java("JavaApp"),
             "record",
             ",".join(map(url, self.servers)),
             spots,
@@ -260,7 +260,7 @@ class Cluster:
             self._stopped.add(n)
             self.note("process", did="stopped unasked", server=n, code=self._processes[n].returncode)
 
-    def _spawn(self, log: str, heap: str, *command: str, **environment: Any) -> Process:
+    def spawn(self, log: str, heap: str, *command: str, **environment: Any) -> Process:
         with open(f"{self.folder}/{log}.log", "a") as out:
             return subprocess.Popen(
                 command,

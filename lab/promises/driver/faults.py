@@ -3,6 +3,7 @@
 import contextlib
 import random
 import resource
+import subprocess
 import threading
 import time
 from collections.abc import Iterable, Iterator
@@ -11,7 +12,7 @@ from typing import Any
 
 import city
 from driver.api import Api
-from driver.cluster import Cluster
+from driver.cluster import Cluster, java, url
 from driver.health import Health
 from driver.jobs import insist, together
 from driver.network import FIELD
@@ -19,6 +20,7 @@ from driver.recorder import now
 from events import Json, Row
 
 MOST_GROUPS = 45
+PEAK_PER_S = 3000
 
 
 class Faults:
@@ -157,6 +159,16 @@ class Faults:
                 for n in self.servers:
                     self.cluster.start(n)
 
+    def kill_two(self, length_s: float) -> None:
+        """On five servers, every group loses two of its voters at once."""
+        dead = self.random.sample(self.servers, 2)
+        with self.fault("kill two", dead):
+            together(*[lambda n=n: self.cluster.signal(n, "KILL") for n in dead])
+            sleep(length_s)
+            for n in dead:
+                self.cluster.start(n)
+        self.health.heal()
+
     def outage(self) -> None:
         """All are down for long, and one of the metadata voters comes back on an empty disk."""
         n = int(
@@ -224,6 +236,11 @@ class Faults:
 
         with self.fault("herd", gentle=True):
             together(*[ask] * 10)
+
+    def peak(self, length_s: float) -> None:
+        with self.fault("peak", gentle=True, due=PEAK_PER_S * int(length_s), whole=0) as notes:
+            words = *java("JavaPeak"), ",".join(map(url, self.servers)), str(PEAK_PER_S), str(int(length_s))
+            notes["whole"] = int(subprocess.check_output(words, env={"HARBINGER_API_KEY": self.api.keys[1]}))
 
     def split(self, length_s: float = 0, count: int = 1) -> None:
         status = self.api.status(timeout_s=2)

@@ -10,6 +10,7 @@ import itertools
 import subprocess
 from collections.abc import Collection, Iterator
 
+HUB = 200
 FIELD = 100  # A node is a server's number, or this.
 HTTP_PORT, PEER_PORT, GATEWAY_PORT = 20080, 20400, 20500
 
@@ -32,7 +33,7 @@ class Network:
         """Builds the network and moves this process into its hub. Call it before any thread starts."""
         hub = self._add("hub")
         _run("ip", "-n", hub, "link", "add", "bridge0", "up", "type", "bridge")
-        _run("ip", "-n", hub, "address", "add", address(200) + "/24", "dev", "bridge0")
+        _run("ip", "-n", hub, "address", "add", address(HUB) + "/24", "dev", "bridge0")
         for node in self._nodes:
             space = self._add(str(node))
             _run("ip", "-n", hub, "link", "add", f"to{node}", "type", "veth", "peer", "name", "eth0", "netns", space)

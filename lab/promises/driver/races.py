@@ -17,6 +17,7 @@ SENSORS = [f"x{n}" for n in range(12)]
 HELD = [sensor_path(f"held{n}") for n in range(8)] + [f"/v1/gateways/held{n}" for n in range(3)]
 PASSING = "passing"  # The name of a kind, a gateway and a sensor that come and go.
 OVERTAKEN = [f"overtaken{n}" for n in range(12)]
+CONTESTED = [f"contested{n}" for n in range(6)]
 AGING = "aging"  # The name of a kind, and of its one sensor.
 AGING_ROW = {"kind": AGING, "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
 SPARE_GATEWAY = "spare"
@@ -32,6 +33,7 @@ class Racers(Operators):
     def rates(self) -> dict[Job, float]:
         return {
             self.change_at_once: 2,
+            self.replace_one_version_at_once: 0.5,
             self.send_late: 1,
             self.overtake: 1,
             self.shorten_max_age: 0.1,
@@ -78,6 +80,25 @@ class Racers(Operators):
 
         self._alone(random.choice(SENSORS), race)
 
+    def replace_one_version_at_once(self) -> None:
+        """Three writers have read the same version of a sensor, or seen that it is absent, and each says so."""
+
+        def race(id: str) -> None:
+            t0, path, statuses = now(), sensor_path(id), {}
+            if random.random() < 0.3 and not self.api.operate("DELETE", path)[1]:
+                return
+            _, before = self.api.operate("GET", path)
+            condition = {"If-Match": f'"{before["version"]}"'} if before else {"If-None-Match": "*"}
+
+            def send() -> None:
+                row = new_row(name=city.new_name())
+                statuses[row["name"]] = self.api.operate("PUT", path, row, headers=condition)[0]["status"]
+
+            together(*[send] * 3)
+            self.api.save("conditional", id=id, condition=condition, statuses=statuses, t0=t0, t1=now())
+
+        self._alone(random.choice(CONTESTED), race)
+
     def send_late(self) -> None:
         """A write with a ticket is held, as by a proxy, and sent once a later one is acknowledged."""
 
@@ -88,7 +109,9 @@ class Racers(Operators):
             held, later = random.choice([(first, second), (None, second), (first, None)])
 
             def send(body: Json | list[Json] | None, ticket: str) -> int:
-                return self.api.operate("PUT" if body else "DELETE", path, body, ticket=ticket)[0]["status"]
+                return self.api.operate("PUT" if body else "DELETE", path, body, headers={"Harbinger-Ticket": ticket})[
+                    0
+                ]["status"]
 
             # Each ticket may come from another server.
             tickets = [self.api.operate("POST", "/v1/tickets")[1] for _ in range(2)]

@@ -1,4 +1,19 @@
 """For each check, a change to a true record that must make it fail. doctor.py applies them."""
 
 # Importing a module adds its lies to the catalog.
-from lies import answers, contacts, layers, operations, races, readings, recoveries, registry, service, watches
+from lies import (
+    answers,
+    contacts,
+    devices,
+    episodes,
+    java_writes,
+    layers,
+    operations,
+    pushes,
+    races,
+    readings,
+    recoveries,
+    registry,
+    service,
+    watches,
+)

@@ -2,7 +2,7 @@
 
 from checks.races import arrived_first, is_judged
 from events import Event
-from lies.catalog import simple
+from lies.catalog import calm, simple
 from lies.patient import Patient
 
 
@@ -11,6 +11,14 @@ def judged(patient: Patient, event: Event) -> bool:
 
 
 simple("P44", "changes to one sensor at once keep each other's fields", "race", {"found": None}, judged)
+simple(
+    "P114",
+    "at most one of several writes to one version succeeds",
+    "conditional",
+    {"statuses": {"a": 200, "b": 200}},
+    judged,
+)
+simple("P114", "one of them does, outside faults", "conditional", {"statuses": {"a": 412, "b": 412}}, calm)
 simple("P92", "a held write is refused", "held", {"status": 200})
 simple("P92", "the write with the later ticket stays", "held", {"found": 0}, judged)
 simple("P43", "a gateway, kind or setting is as last acknowledged", "map", {"found": 1}, judged)

@@ -57,6 +57,12 @@ lie("P57", "SIGTERM disturbs no search, and answers those under way")(refuse(dur
 lie("P29", "whole 5 s after the loss, pause or cut of another server")(
     refuse(during=alone("pause", lambda fault: fault["t0"] + 5000))
 )
+lie("P115", "whole 2 s after two servers die at once")(
+    refuse(
+        during=lambda history, page: alone("kill two", lambda fault: fault["t0"] + 2000)(history, page)
+        and history.faults_during(page["t0"], page["t0"])
+    )
+)
 
 
 @lie("P12", "a cursor lasts five minutes")

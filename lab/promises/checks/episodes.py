@@ -1,0 +1,27 @@
+"""Checks the stages that each try one promise: a peak of traffic, a stalled reader, and a founder's return."""
+
+import itertools
+
+from checks.history import History
+from checks.verdict import Verdict
+
+
+def check(history: History, verdict: Verdict) -> None:
+    for e in history.of("fault", name="peak"):
+        verdict.expect(
+            "P90", "99.9% of 3,000 searches a second are whole within 1 s", e["whole"] >= 0.999 * e["due"], e
+        )
+    for e in history.of("slow watch"):
+        for id, values in e["values"].items():
+            changes = [value for value, _ in itertools.groupby(values)]
+            unbroken = len(changes) >= e["least"] and changes == list(range(1, len(changes) + 1))
+            verdict.expect("P105", "a slow reader's watch skips no change", unbroken, id, values)
+        ended = e["end"] and e["end"]["status"] == 503
+        verdict.expect("P105", "a reader that is far behind gets an `end`", ended, e)
+    for e in history.of("lone founder"):
+        refused = e["status"] != 200 or isinstance(e["reply"], dict) and e["reply"].get("complete") is False
+        verdict.expect("P107", "a founder on its first folder serves nothing while its seeds are silent", refused, e)
+    for e in history.of("rejoined"):
+        answer = e["answer"]
+        whole = answer and answer["complete"] and {"early", "late"} <= {row["id"] for row in answer["candidates"]}
+        verdict.expect("P107", "a server has every sensor once " + e["since"], whole, e)
