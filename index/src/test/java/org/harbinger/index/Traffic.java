@@ -49,6 +49,10 @@ public final class Traffic {
         public Optional<Sensor> restorable = Optional.empty();
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
+        /** What was allowed when servers were last lost, or has been since. */
+        private final Set<Optional<Sensor>> sinceLoss = new HashSet<>();
+
+        private long seqAtLoss;
         private long busyUntilNanos;
         private boolean lastWriteMayAdd;
         private int widenings;
@@ -62,6 +66,7 @@ public final class Traffic {
         public void allow(Optional<Sensor> state) {
             allowed.add(state);
             earlier.add(state);
+            sinceLoss.add(state);
             widenings++;
         }
 
@@ -70,6 +75,9 @@ public final class Traffic {
             List.copyOf(earlier).forEach(this::allow);
         }
     }
+
+    /** What an answer may show of one id. */
+    private record Expected(Set<Optional<Sensor>> states, long leastSeq) {}
 
     public final List<Known> known =
             IntStream.range(0, SENSORS).mapToObj(n -> new Known("d" + n)).toList();
@@ -80,6 +88,9 @@ public final class Traffic {
 
     /** Whether a write of an id that may have been absent has been under way since {@link #watchForAdditions}. */
     public boolean mayHaveAdded;
+
+    /** Whether writes only change sensors that exist, so that a backup goes on holding every id. */
+    public boolean keepsIds;
 
     /** Servers that were lost and have booted again, and so may serve as the old cluster. */
     public final Set<String> returned = new HashSet<>();
@@ -158,6 +169,15 @@ public final class Traffic {
                 .doesNotHaveDuplicates());
     }
 
+    /** Keeps what the servers that have just been lost must still show if they go on as the old cluster. */
+    public void noteLoss() {
+        returned.clear();
+        for (Known one : known) {
+            one.sinceLoss.retainAll(one.allowed);
+            one.seqAtLoss = one.seq;
+        }
+    }
+
     public void watchForAdditions() {
         mayHaveAdded =
                 known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
@@ -207,33 +227,38 @@ public final class Traffic {
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
         String server = anyServer();
         ClusterGeneration generation = cluster.node(server).topology().generation();
-        List<Long> seqs = known.stream().map(one -> one.seq).toList();
-        List<Set<Optional<Sensor>>> states =
-                known.stream().map(one -> Set.copyOf(one.allowed)).toList();
+        List<Expected> current = known.stream()
+                .map(one -> new Expected(Set.copyOf(one.allowed), one.seq))
+                .toList();
         cluster.startSearch(server, query).thenAccept(answer -> {
-            if (!counts(server, generation)) {
-                return;
-            }
-            checkNumbers(answer.rows(), seqs);
+            boolean isCurrent = counts(server, generation);
+            List<Expected> expected = isCurrent
+                    ? current
+                    : known.stream()
+                            .map(one -> new Expected(one.sinceLoss, one.seqAtLoss))
+                            .toList();
+            checkNumbers(answer.rows(), expected, isCurrent);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
-                    checkListing(server, answer, known.get(n).id, states.get(n), inScope);
+                    checkListing(
+                            server, answer, known.get(n).id, expected.get(n).states(), inScope);
                 }
             }
         });
     }
 
-    /** As in our clients, only its generation tells the old cluster's reply. Every reply of any other server is judged. */
+    /** As in our clients, only its generation tells the old cluster's reply. Every reply of any other server counts. */
     private boolean counts(String server, ClusterGeneration generation) {
         return fence.admits(generation) || !returned.contains(server);
     }
 
-    private void checkNumbers(Rows rows, List<Long> before) {
+    private void checkNumbers(Rows rows, List<Expected> expected, boolean isCurrent) {
         for (int row = 0; row < rows.size(); row++) {
             int n = Integer.parseInt(rows.id(row).substring(1));
-            if (rows.hasReading(row) && rows.seq(row) < before.get(n)) {
-                fault("d" + n + " has seq " + rows.seq(row) + " after " + before.get(n));
-            } else if (rows.hasReading(row)) {
+            long least = expected.get(n).leastSeq();
+            if (rows.hasReading(row) && rows.seq(row) < least) {
+                fault("d" + n + " has seq " + rows.seq(row) + " after " + least);
+            } else if (rows.hasReading(row) && isCurrent) {
                 known.get(n).seq = Math.max(known.get(n).seq, rows.seq(row));
             }
         }
@@ -258,7 +283,7 @@ public final class Traffic {
         }
         one.busyUntilNanos =
                 cluster.sim.nowNanos() + Duration.ofMillis(WRITE_MILLIS).toNanos();
-        Optional<Sensor> next = Optional.of(somewhere(one)).filter(_ -> random.nextInt(4) > 0);
+        Optional<Sensor> next = Optional.of(somewhere(one)).filter(_ -> keepsIds || random.nextInt(4) > 0);
         boolean beganAtRisk = atRisk;
         one.lastWriteMayAdd = next.isPresent() && one.allowed.contains(Optional.empty());
         mayHaveAdded |= one.lastWriteMayAdd;

@@ -51,8 +51,8 @@ class RandomDisastersTest {
 
     private long backupMark;
 
-    /** Whether the last disaster left the metadata without a majority, so that the recovery had to force it. */
-    private boolean metadataForced;
+    /** Whether the operator says that the old cluster has stopped only once the lost servers are back. */
+    private boolean confirmsLate;
 
     /** Whether an id may have been added between the backup's start and the recovery's end. */
     private boolean addedSinceBackup;
@@ -62,14 +62,38 @@ class RandomDisastersTest {
         return LongStream.range(first, first + Long.getLong("recoveries.seeds", 6));
     }
 
+    static LongStream evenSeeds() {
+        return seeds().filter(seed -> seed % 2 == 0);
+    }
+
     @ParameterizedTest
     @MethodSource("seeds")
     void shouldLoseNothingMoreAndHideNothing(long seed) {
         random = new Random(seed * 7_919 + 2);
         random.nextInt();
         cluster = new TestCluster(seed, random.nextBoolean() ? 3 : 4 + random.nextInt(4));
-        servers = cluster.running();
         traffic = new Traffic(cluster, random);
+        survive();
+    }
+
+    /**
+     * With three copies among more servers, whole groups are lost beside metadata that survives. No id is added, so every
+     * restore must make the cluster whole. The gateways stay paused through the faults that follow a recovery.
+     */
+    @ParameterizedTest
+    @MethodSource("evenSeeds")
+    void shouldBecomeWholeFromABackupThatHasEveryId(long seed) {
+        random = new Random(seed * 7_919 + 3);
+        random.nextInt();
+        cluster = TestCluster.withThreeCopies(seed, 4 + random.nextInt(4));
+        traffic = new Traffic(cluster, random);
+        traffic.keepsIds = true;
+        confirmsLate = true;
+        survive();
+    }
+
+    private void survive() {
+        servers = cluster.running();
         try {
             for (int round = 0; round < 2; round++) {
                 traffic.demandDocks(random.nextBoolean() ? 20 : 600);
@@ -146,11 +170,7 @@ class RandomDisastersTest {
             stop(behind);
             wipe(behind);
         }
-        List<String> metadataVoters = List.copyOf(metadata.membersOf(Topology.METADATA_GROUP));
-        long metadataVotersLeft = metadataVoters.stream()
-                .filter(server -> !lost.contains(server) && !(diskLost && server.equals(behind)))
-                .count();
-        metadataForced = metadataVotersLeft <= metadataVoters.size() / 2;
+        traffic.noteLoss();
         if (!lost.contains(behind) && !cluster.machine(behind).isUp()) {
             start(behind);
         }
@@ -205,7 +225,13 @@ class RandomDisastersTest {
     private CompletableFuture<?> forceRecovery() {
         String server = traffic.anyServer();
         tell("recover on " + server + " without " + lost);
-        return cluster.node(server).admin().forceRecovery(List.copyOf(lost));
+        return cluster.node(server)
+                .admin()
+                .forceRecovery(
+                        List.copyOf(lost),
+                        "no token, since version "
+                                + cluster.node(server).topology().version(),
+                        !confirmsLate);
     }
 
     private boolean isRecovering() {
@@ -248,6 +274,11 @@ class RandomDisastersTest {
         traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
         disturb();
         traffic.run(5_000);
+        if (confirmsLate) {
+            persist(
+                    "the confirmation that the old cluster has stopped",
+                    () -> cluster.admin().forceRecovery(List.of()));
+        }
     }
 
     /** Whatever is absent, and should not be, must be owned up to. */
@@ -313,8 +344,8 @@ class RandomDisastersTest {
         Object missing = persist("the restore", () -> startRestore(backup));
         if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
             // An id was registered after the backup began, so the cluster must not say that it is whole.
-            assertThat(addedSinceBackup || metadataForced)
-                    .as("an added id or forced metadata, without which the backup's mark must cover the loss")
+            assertThat(addedSinceBackup)
+                    .as("an added id, without which the backup's mark must cover the loss")
                     .isTrue();
             assertThat(missing.toString()).contains("Sensors may still be missing");
             compare();
