@@ -1,11 +1,10 @@
 package org.harbinger.sim;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -15,7 +14,7 @@ final class SimFile {
     private static final int SECTOR_BYTES = 512;
     private static final byte[] NOTHING = new byte[0];
 
-    private byte[] bytes = NOTHING;
+    private ByteBuffer bytes = ByteBuffer.allocate(0);
     private int size;
     private int syncedSize;
     private boolean trimmed;
@@ -42,9 +41,9 @@ final class SimFile {
 
     InputStream read() {
         if (unreadableFrom >= size) {
-            return new ByteArrayInputStream(bytes, 0, size);
+            return FileBytes.stream(bytes, size);
         }
-        return new SequenceInputStream(new ByteArrayInputStream(bytes, 0, unreadableFrom), new InputStream() {
+        return new SequenceInputStream(FileBytes.stream(bytes, unreadableFrom), new InputStream() {
             @Override
             public int read() throws IOException {
                 throw new IOException("Input/output error");
@@ -58,16 +57,17 @@ final class SimFile {
     }
 
     void append(byte[] source, int offset, int length) {
-        if (size + length > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.max(size + length, size + size / (trimmed ? 8 : 2)));
+        if (size + length > bytes.capacity()) {
+            bytes = FileBytes.resized(bytes, size, Math.max(size + length, size + size / (trimmed ? 8 : 2)));
         }
-        System.arraycopy(source, offset, bytes, size, length);
+        bytes.put(size, source, offset, length);
         size += length;
     }
 
     void truncate(int newSize) {
         if (newSize < syncedSize) {
-            byte[] longer = Arrays.copyOfRange(bytes, newSize, syncedSize + cutOff.length);
+            byte[] longer = new byte[syncedSize - newSize + cutOff.length];
+            bytes.get(newSize, longer, 0, syncedSize - newSize);
             System.arraycopy(cutOff, 0, longer, syncedSize - newSize, cutOff.length);
             cutOff = longer;
             syncedSize = newSize;
@@ -104,7 +104,7 @@ final class SimFile {
 
     /** Keeps the synced bytes and a prefix of the rest, whose last sector may be zeros or noise. */
     void losePower(RandomGenerator random) {
-        dropped.stream().forEach(index -> bytes[index] = 0);
+        dropped.stream().forEach(index -> bytes.put(index, (byte) 0));
         dropped.clear();
         if (cutOff.length > 0 && random.nextBoolean()) {
             size = syncedSize;
@@ -114,7 +114,7 @@ final class SimFile {
             int tornFrom = Math.max(syncedSize, size - random.nextInt(SECTOR_BYTES));
             boolean noise = random.nextBoolean();
             for (int i = tornFrom; i < size; i++) {
-                bytes[i] = noise ? (byte) random.nextInt() : 0;
+                bytes.put(i, noise ? (byte) random.nextInt() : 0);
             }
         }
         syncedSize = size;
@@ -122,7 +122,8 @@ final class SimFile {
     }
 
     void flipBit(RandomGenerator random) {
-        bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+        int index = random.nextInt(size);
+        bytes.put(index, (byte) (bytes.get(index) ^ (1 << random.nextInt(Byte.SIZE))));
     }
 
     void makeUnreadable(RandomGenerator random) {
@@ -133,14 +134,15 @@ final class SimFile {
     void trim() {
         if (!trimmed) {
             trimmed = true;
-            bytes = Arrays.copyOf(bytes, size);
+            bytes = FileBytes.resized(bytes, size, size);
         }
     }
 
     /** A copy in which every byte is synced. */
     SimFile copy() {
         SimFile copy = new SimFile();
-        copy.append(bytes, 0, size);
+        copy.bytes = FileBytes.resized(copy.bytes, 0, size).put(0, bytes, 0, size);
+        copy.size = size;
         copy.syncedSize = size;
         return copy;
     }
