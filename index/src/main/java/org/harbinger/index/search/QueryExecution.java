@@ -255,6 +255,16 @@ final class QueryExecution implements FairQueue.Step {
         round.done();
     }
 
+    /** How many of some ranges this server has no replica of. */
+    int heldElsewhere(List<ShardRange> ranges) {
+        String self = coordinator.fetcher().peers().rpc().self();
+        int count = 0;
+        for (ShardRange range : ranges) {
+            count += range.members().contains(self) ? 0 : 1;
+        }
+        return count;
+    }
+
     /** Adds some sensors' rows in a range, as of a change. */
     void fetchOnly(Round round, Query query, ShardRange range, long asOfChange, List<String> ids) {
         PartRequest request = new PartRequest(
