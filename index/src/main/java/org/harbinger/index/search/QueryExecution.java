@@ -10,6 +10,7 @@ import java.util.function.ToLongFunction;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.ShardRange;
@@ -65,6 +66,7 @@ final class QueryExecution implements FairQueue.Step {
     private Topology metadata;
 
     private boolean waitIsOver;
+    private boolean countsAsDemand = true;
 
     /** For a watch, gives each range's {@link PartRequest#sinceEntry}. */
     private @Nullable ToLongFunction<ShardRange> sinceEntry;
@@ -107,6 +109,23 @@ final class QueryExecution implements FairQueue.Step {
     /** Makes this a watch's query, which does not count as demand. */
     void watchSince(ToLongFunction<ShardRange> entries) {
         sinceEntry = entries;
+        countNoDemand();
+    }
+
+    /** Whether its next look should tell the shards that an app asked. */
+    boolean countsAsDemand() {
+        return countsAsDemand;
+    }
+
+    void countNoDemand() {
+        countsAsDemand = false;
+    }
+
+    /** Gives each unchecked sensor in some current rows the reason why it was not read for this query. */
+    void explain(Rows rows) {
+        if (waits != null) {
+            waits.explain(rows);
+        }
     }
 
     CompletableFuture<Answer> outcome() {
@@ -178,8 +197,10 @@ final class QueryExecution implements FairQueue.Step {
                     return;
                 }
             }
-            if (waits != null) {
-                parts.forEach(waits::explain);
+            for (ShardPart part : parts) {
+                if (part.standing() == ShardPart.Standing.CURRENT) {
+                    explain(part.rows());
+                }
             }
             then.accept(parts);
         });
@@ -237,7 +258,7 @@ final class QueryExecution implements FairQueue.Step {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                sinceEntry != null || (waits != null && waits.hasCountedDemand(range.fromCell())) ? 0 : share,
+                !countsAsDemand || (waits != null && waits.hasCountedDemand(range.fromCell())) ? 0 : share,
                 app,
                 waits == null ? RecentRefusals.NO_ASKER : waits.asker(),
                 metadata.version(),

@@ -38,16 +38,7 @@ record ScopeSnapshot(
             List<ShardRange> ranges,
             int rowLimit,
             Consumer<ScopeSnapshot> then) {
-        Taker taker = new Taker(execution, query, metadata, ranges, rowLimit, new MoveWatch(execution), then);
-        if (rowLimit > 0 && execution.waitLeftMillis() > 0 && execution.heldElsewhere(ranges) > 1) {
-            // A look in which one shard wants a read wastes the rows of all the others. So the query waits on totals
-            // alone, and the rows cross the network once. See journal/herds-across-shards.md.
-            execution.settle(
-                    next -> execution.fetchAll(new Round(execution, next), query, ranges, 0, 1),
-                    _ -> taker.round(1, 0));
-        } else {
-            taker.round(1, 1);
-        }
+        new Taker(execution, query, metadata, ranges, rowLimit, new MoveWatch(execution), then).round(1);
     }
 
     private record Taker(
@@ -58,13 +49,12 @@ record ScopeSnapshot(
             int rowLimit,
             MoveWatch moves,
             Consumer<ScopeSnapshot> then) {
-        /** {@code weight} is the demand that the query has yet to count. */
-        void round(int round, float weight) {
+        void round(int round) {
             boolean shared = round == 1 && Coordinator.isSharedCount(query);
             long startedNanos = execution.nowWithSuspendsNanos() - (shared ? LocalParts.TOTALS_LIFE_NANOS : 0);
             execution.settle(
                     next -> execution.fetchAll(
-                            Page.round(execution, query, rowLimit, next), query, ranges, rowLimit, weight),
+                            Page.round(execution, query, rowLimit, next), query, ranges, rowLimit, round == 1 ? 1 : 0),
                     all -> judge(new Parts(all), round, startedNanos));
         }
 
@@ -76,7 +66,7 @@ record ScopeSnapshot(
             long roundNanos = moves.nanosSince(startedNanos);
             boolean inDoubt = moves.doubts(parts, query.area(), roundNanos);
             if (inDoubt && round < MoveWatch.MOST_LOOKS) {
-                round(round + 1, 0);
+                round(round + 1);
             } else {
                 dropRepeats(parts, inDoubt, parts.movers(roundNanos));
             }
@@ -115,7 +105,7 @@ record ScopeSnapshot(
          */
         private void forPagesInDoubt(Parts parts, boolean inDoubt, Set<String> suspects) {
             if (rowLimit < Query.MAX_LIMIT && parts.counts().inScope() <= Query.MAX_LIMIT) {
-                new Taker(execution, query, metadata, ranges, Query.MAX_LIMIT, moves, then).round(2, 0);
+                new Taker(execution, query, metadata, ranges, Query.MAX_LIMIT, moves, then).round(2);
             } else {
                 askAbout(suspects, parts.currentOnly(), inDoubt);
             }
