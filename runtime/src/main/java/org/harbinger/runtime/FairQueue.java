@@ -184,18 +184,9 @@ public final class FairQueue {
     /** A job that another server has {@code begun} goes before new ones, since refusing it wastes that work too. */
     public @Nullable Job admit(String app, boolean large, boolean begun) {
         Line line = lineOf(app, large);
-        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos()) ? open(line, app, large) : null;
-    }
-
-    /** Opens a job that works for several admitted ones. It is never refused or shed, since that would fail them all. */
-    public Job admitForOthers(String app, boolean large) {
-        Job job = open(lineOf(app, large), app, large);
-        job.begun = true;
-        return job;
-    }
-
-    private Job open(Line line, String app, boolean large) {
-        return new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL));
+        return line.hasRoom(begun ? BEGUN_LINE_TIMES : 1, clock.monotonicNanos())
+                ? new Job(line, budget.open(app, large ? ByteBudget.Share.LARGE : ByteBudget.Share.SMALL))
+                : null;
     }
 
     /** Whether even a small job would be refused, so that a request need not be read any further. It counts as refused. */

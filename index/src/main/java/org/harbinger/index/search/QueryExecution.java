@@ -10,7 +10,6 @@ import java.util.function.ToLongFunction;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
-import org.harbinger.api.Rows;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.ShardRange;
@@ -66,7 +65,6 @@ final class QueryExecution implements FairQueue.Step {
     private Topology metadata;
 
     private boolean waitIsOver;
-    private boolean countsAsDemand = true;
 
     /** For a watch, gives each range's {@link PartRequest#sinceEntry}. */
     private @Nullable ToLongFunction<ShardRange> sinceEntry;
@@ -109,23 +107,6 @@ final class QueryExecution implements FairQueue.Step {
     /** Makes this a watch's query, which does not count as demand. */
     void watchSince(ToLongFunction<ShardRange> entries) {
         sinceEntry = entries;
-        countNoDemand();
-    }
-
-    /** Whether its next look should tell the shards that an app asked. */
-    boolean countsAsDemand() {
-        return countsAsDemand;
-    }
-
-    void countNoDemand() {
-        countsAsDemand = false;
-    }
-
-    /** Gives each unchecked sensor in some current rows the reason why it was not read for this query. */
-    void explain(Rows rows) {
-        if (waits != null) {
-            waits.explain(rows);
-        }
     }
 
     CompletableFuture<Answer> outcome() {
@@ -197,10 +178,8 @@ final class QueryExecution implements FairQueue.Step {
                     return;
                 }
             }
-            for (ShardPart part : parts) {
-                if (part.standing() == ShardPart.Standing.CURRENT) {
-                    explain(part.rows());
-                }
+            if (waits != null) {
+                parts.forEach(waits::explain);
             }
             then.accept(parts);
         });
@@ -258,7 +237,7 @@ final class QueryExecution implements FairQueue.Step {
                 asOfChange,
                 after,
                 waitLeftMillis(),
-                !countsAsDemand || (waits != null && waits.hasCountedDemand(range.fromCell())) ? 0 : share,
+                sinceEntry != null || (waits != null && waits.hasCountedDemand(range.fromCell())) ? 0 : share,
                 app,
                 waits == null ? RecentRefusals.NO_ASKER : waits.asker(),
                 metadata.version(),
@@ -274,16 +253,6 @@ final class QueryExecution implements FairQueue.Step {
             fetch(round, query, range, rowLimit, PartRequest.NOW, null, weight / ranges.size());
         }
         round.done();
-    }
-
-    /** How many of some ranges this server has no replica of. */
-    int heldElsewhere(List<ShardRange> ranges) {
-        String self = coordinator.fetcher().peers().rpc().self();
-        int count = 0;
-        for (ShardRange range : ranges) {
-            count += range.members().contains(self) ? 0 : 1;
-        }
-        return count;
     }
 
     /** Adds some sensors' rows in a range, as of a change. */
