@@ -10,10 +10,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The two processes that {@code lab/peers/run} starts for each peer. */
+/** The two processes that {@code lab/peers/run} starts for each peer, and the plot that it draws at the end. */
 @Command(
         name = "peers",
-        subcommands = {Front.class, PeerRun.class})
+        subcommands = {Front.class, PeerRun.class, LatencyPlot.class})
 public final class Peers {
     private Peers() {}
 
@@ -34,8 +34,13 @@ public final class Peers {
         @Nullable
         Path tracesFolder;
 
+        @Option(names = "--seed")
+        @Nullable
+        Long seed;
+
         ReadingStream readings() {
-            return new ReadingStream(World.load(Scenario.read(file).withEvents(List.of()), tracesFolder));
+            Scenario scenario = Scenario.read(file).overridden(seed, null);
+            return new ReadingStream(World.load(scenario.withEvents(List.of()), tracesFolder));
         }
     }
 }
