@@ -215,7 +215,6 @@ final class TlsConnection extends ChannelInboundHandlerAdapter implements Peer {
                     peer = Identity.of(peerCertificate);
                     if (role() == Role.SERVER) {
                         codec.allowLargeFrames();
-                        context.pipeline().addFirst(new DelayedAcks());
                     }
                     established.complete(null);
                     drain();
