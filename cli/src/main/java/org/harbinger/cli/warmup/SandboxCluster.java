@@ -1,8 +1,6 @@
 package org.harbinger.cli.warmup;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +45,8 @@ final class SandboxCluster implements AutoCloseable {
     private final List<RealHost> hosts = new ArrayList<>();
     private final List<ApiServer> fronts = new ArrayList<>();
     private final List<URI> urls = new ArrayList<>();
+    /** By server. Each is held until its server starts, or an earlier server's listeners and connections could take it. */
+    private final Map<String, ReservedPort> ports = new TreeMap<>();
 
     /** {@code onHalt} hears of a failure that would end a real server's process. */
     SandboxCluster(Consumer<Throwable> onHalt) throws IOException {
@@ -58,12 +58,15 @@ final class SandboxCluster implements AutoCloseable {
     CompletableFuture<IndexNode> start(int shardSensors) throws IOException {
         Map<String, String> addresses = new TreeMap<>();
         for (int i = 0; i < SERVERS; i++) {
-            addresses.put("sandbox-" + i, freeAddress());
+            ports.put("sandbox-" + i, new ReservedPort(LOOPBACK));
         }
+        ports.forEach((name, port) -> addresses.put(name, port.address().toString()));
         List<IndexNode> nodes = new ArrayList<>();
-        for (Map.Entry<String, String> server : addresses.entrySet()) {
+        for (Map.Entry<String, ReservedPort> server : ports.entrySet()) {
             String name = server.getKey();
-            nodes.add(startServer(new NodeConfig(name, server.getValue(), "", "http://" + name, addresses)));
+            String address = server.getValue().address().toString();
+            server.getValue().close();
+            nodes.add(startServer(new NodeConfig(name, address, "", "http://" + name, addresses)));
         }
         Settings settings = Settings.DEFAULT
                 .withShardSensors(shardSensors)
@@ -106,17 +109,14 @@ final class SandboxCluster implements AutoCloseable {
         return Objects.requireNonNull(credentials.get(role));
     }
 
-    private static String freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.ofLiteral(LOOPBACK))) {
-            return LOOPBACK + ":" + socket.getLocalPort();
-        }
-    }
-
     @Override
     public void close() throws IOException {
         fronts.forEach(ApiServer::close);
         for (RealHost host : hosts) {
             host.close();
+        }
+        for (ReservedPort port : ports.values()) {
+            port.close();
         }
     }
 }
