@@ -33,11 +33,12 @@
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
         <include>LICENSE</include>
+        <include>.ci/run</include>
         <include>deploy/**</include>
         <include>docs/**</include>
-        <include>journal/*</include>
+        <include>journal/**</include>
         <include>lab/README.md</include>
-        <include>lab/*/README.md</include>
+        <include>lab/*/*.md</include>
         <include>protocol/src/main/protobuf/gateway.proto</include>
         <include>scenarios/*</include>
         <include>wire/README.md</include>
