@@ -1,0 +1,57 @@
+package org.harbinger.lab.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.field.scenario.Scenario;
+import org.harbinger.field.world.Timeline;
+import org.harbinger.field.world.World;
+import org.harbinger.lab.load.ModelCache;
+import org.harbinger.lab.score.Gates;
+import org.harbinger.lab.score.Limit;
+import org.harbinger.lab.score.Score;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A front crosses a town, and each air monitor's value leaps as it passes. */
+class StormArrivalTest {
+    private static final String YAML = """
+            name: air
+            seed: 1
+            start: "Thu 16:30"
+            history: 1d
+            duration: 2m
+            city: {sensors: 4000, gateways: 16, width_km: 16, centres: 1, mix: {air-monitor: 1}}
+            radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
+            traffic:
+              queries_per_s: 12
+              clients: 20
+              place_skew: 1.1
+              queries:
+                - {share: 1, kind: air-monitor, radius_m: [1500], max: [5, 12, 35], mode: reliable, wait_ms: 0}
+            events:
+              - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
+            """;
+
+    private static Limit firstMinute;
+
+    @BeforeAll
+    static void replay() {
+        World world = World.load(Scenario.parse(YAML, "air"), null);
+        ModelCache models = new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.QUICK, null);
+        Replay.Setup setup = Replay.Setup.production(1, Duration.ofMinutes(5), 1).sizedFor(world.scenario());
+        Score.OfKind air = new Replay(world, models, setup).run().score().kinds().get("air-monitor");
+        firstMinute = Gates.calibration("air-monitor", air, Score.Period.STORM_ARRIVING);
+        assertThat(firstMinute.judged()).as("enough cases").isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until a district's first readings show the storm, its forecasts are those of a calm day",
+            withExceptions = AssertionError.class)
+    void probabilitiesAreCalibratedInTheFirstMinute() {
+        assertThat(firstMinute.value()).isLessThanOrEqualTo(firstMinute.allowed());
+    }
+}
