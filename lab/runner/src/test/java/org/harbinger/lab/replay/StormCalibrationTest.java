@@ -11,19 +11,18 @@ import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front crosses a town, and each air monitor's value leaps as it passes. */
-class StormArrivalTest {
+class StormCalibrationTest {
     private static final String YAML = """
             name: air
             seed: 1
             start: "Thu 16:30"
             history: 1d
-            duration: 2m
-            city: {sensors: 4000, gateways: 16, width_km: 16, centres: 1, mix: {air-monitor: 1}}
+            duration: %s
+            city: {sensors: 4000, gateways: 16, width_km: 16, centres: 1, mix: {air-monitor: 1}%s}
             radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
             traffic:
               queries_per_s: 12
@@ -35,23 +34,37 @@ class StormArrivalTest {
               - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
             """;
 
-    private static Limit firstMinute;
-
-    @BeforeAll
-    static void replay() {
-        World world = World.load(Scenario.parse(YAML, "air"), null);
-        ModelCache models = new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.QUICK, null);
-        Replay.Setup setup = Replay.Setup.production(1, Duration.ofMinutes(5), 1).sizedFor(world.scenario());
-        Score.OfKind air = new Replay(world, models, setup).run().score().kinds().get("air-monitor");
-        firstMinute = Gates.calibration("air-monitor", air, Score.Period.STORM_ARRIVING);
-        assertThat(firstMinute.judged()).as("enough cases").isTrue();
-    }
+    private static final World TOWN = World.load(Scenario.parse(YAML.formatted("2m", ""), "air"), null);
+    private static final ModelCache MODELS =
+            new ModelCache(TOWN, Timeline.virtual(TOWN.scenario()), Fitter.Effort.QUICK, null);
 
     @Test
     @ExpectedToFail(
             value = "until a district's first readings show the storm, its forecasts are those of a calm day",
             withExceptions = AssertionError.class)
     void probabilitiesAreCalibratedInTheFirstMinute() {
-        assertThat(firstMinute.value()).isLessThanOrEqualTo(firstMinute.allowed());
+        assertCalibrated(TOWN, Score.Period.STORM_ARRIVING);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the cause is not known", withExceptions = AssertionError.class)
+    void probabilitiesAreCalibratedFromTwoMinutesAmongArmedSensors() {
+        Scenario armed = Scenario.parse(YAML.formatted("6m", ", reporting: {air-monitor: 0.5}"), "armed");
+
+        assertCalibrated(World.of(armed, TOWN.traces()), Score.Period.STORM);
+    }
+
+    private static void assertCalibrated(World world, Score.Period period) {
+        Replay.Setup setup =
+                Replay.Setup.production(1, Duration.ofMinutes(5), 1).sizedFor(world.scenario());
+        Score.OfKind air =
+                new Replay(world, MODELS, setup).run().score().kinds().get("air-monitor");
+        Limit error = Gates.calibration("air-monitor", air, period);
+
+        if (!error.judged()) {
+            // An AssertionError would pass for the expected failure.
+            throw new IllegalStateException(error.complaint());
+        }
+        assertThat(error.value()).isLessThanOrEqualTo(error.allowed());
     }
 }
