@@ -179,6 +179,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [first-release](first-release.md): All the figures of the first release. It made a tenth of the contacts of polling, but missed the target of half those of the best baseline.
 - [cost-of-the-fixes](cost-of-the-fixes.md): The fixes that went into 0.2.0 cost 18% in speed, which was not traced to any one of them.
 - [speed-beside-0.2.0](speed-beside-0.2.0.md): The first changes after 0.2.0 answered 26% more queries for each core-second, with the same latency.
+- [whole-replays](whole-replays.md): The figures for contacts in 0.3.0, on unseen seeds and at full size. The storm that had met its target in a fifth of the city missed it in the whole.
 
 ## Old names
 
