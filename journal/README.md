@@ -129,6 +129,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [costs-that-grow](costs-that-grow.md): Several costs that grew with the cluster were cut, and 1,000 simulated servers came back from a power cut by themselves. On real servers, growth under load still cost answers while the new ones were cold.
 - [scaling-curve](scaling-curve.md): Through the Java client, a query costs no more CPU on 24 servers than on 3. The highest rate that each server answered in full did fall.
 - [region-with-five-voters](region-with-five-voters.md): Twenty servers with 20 million sensors kept the promises, but answered far fewer queries than they had with three copies. The cause is not yet known.
+- [background-at-scale](background-at-scale.md): A profile of a small piece of the region is flat, and messages, entries and fsyncs are nearly half of it. A read now asks only as many voters as it needs, which does not recover the rate.
 - [spread-rehearsal](spread-rehearsal.md): Two rehearsals on 56 one-core servers both failed, so the run on 1,000 machines was put off. Restarts became much quicker but are still too slow, and herds still fail.
 
 ## Devices and imports

@@ -45,3 +45,4 @@ Our reading of each thread's time failed, so we still cannot say which work it i
 ## What is next
 
 Profile that quarter, with five copies and with `replicas=3`. If the copies are the cause, the sizing guide must say so.
+[background-at-scale.md](background-at-scale.md) has the profile of a smaller piece, with five copies.
