@@ -17,7 +17,7 @@ No run was repeated for a better result. The three whole events use their scenar
 | One seed of the day, with five pollers | 32 to 37 minutes | 1 | About 0.3 GB |
 | `threshold-herd` | 21 minutes | 2 | Under 1.4 GB |
 | `storm-front` | 76 minutes | 3 | 10 GB. With a heap of 14 GB, a third of the storm's peak went on full collections. |
-| `server-loss`, with 20 minutes of warm-up | 83 minutes | 3 | 13 GB |
+| `server-loss`, with 10 minutes of warm-up | 83 minutes | 3 | 13 GB |
 
 The first try at `server-loss` filled a heap of 22 GB while it was still loading, since the simulated disks were in the heap. It ran once large simulated files were kept outside it (0503ff85).
 
