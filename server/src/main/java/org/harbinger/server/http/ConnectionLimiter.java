@@ -5,16 +5,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.util.AttributeKey;
-import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.harbinger.server.http.EvictionOrder.Candidate;
 
 /**
  * Keeps the number of connections under a limit, on the accepting thread: a busy loop would let them pile up.
  *
- * <p>It closes those whose clients have long done nothing, and near the limit the idlest, so that idle connections
- * cannot keep a health check or the operator out. A newcomer is turned away only if the rest all have requests in hand.
+ * <p>It closes those whose clients have long done nothing. Near the limit it makes room in {@link EvictionOrder}, so that one
+ * caller's connections cannot keep another app, a health check or the operator out. A newcomer is turned away only if that fails.
  * While those that it has closed still fill the limit, newcomers wait in the kernel's queue.
  */
 final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
@@ -25,11 +26,9 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
 
     private static final long CHECK_PERIOD_SECONDS = 5;
 
-    private record Idle(Channel channel, long waitedNanos) {}
-
     private final ChannelGroup connections;
     private final int limit;
-    /** Finding the idlest takes a look at all, so it is done once for this many newcomers. */
+    /** Choosing which to close takes a look at all, so it is done once for this many newcomers. */
     private final int batch;
 
     private int newcomersUntilNextLook;
@@ -46,10 +45,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
     public void channelActive(ChannelHandlerContext context) {
         var checks = context.executor()
                 .scheduleWithFixedDelay(
-                        () -> closeIdlest(context, Integer.MAX_VALUE, CLIENT_TIMEOUT_NANOS),
-                        CHECK_PERIOD_SECONDS,
-                        CHECK_PERIOD_SECONDS,
-                        TimeUnit.SECONDS);
+                        () -> closeTimedOut(context), CHECK_PERIOD_SECONDS, CHECK_PERIOD_SECONDS, TimeUnit.SECONDS);
         context.channel().closeFuture().addListener(_ -> checks.cancel(false));
         context.fireChannelActive();
     }
@@ -59,7 +55,7 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         Channel channel = (Channel) accepted;
         if (staying() >= limit - batch && --newcomersUntilNextLook <= 0) {
             newcomersUntilNextLook = Math.max(1, batch / 2);
-            closeIdlest(context, batch, 0);
+            EvictionOrder.choose(candidates(), batch).forEach(chosen -> close(context, chosen));
         }
         if (staying() >= limit) {
             channel.unsafe().closeForcibly(); // It has no loop yet, which close() needs.
@@ -79,24 +75,32 @@ final class ConnectionLimiter extends ChannelInboundHandlerAdapter {
         context.channel().config().setAutoRead(closing.isEmpty() || connections.size() < limit);
     }
 
-    private void closeIdlest(ChannelHandlerContext context, int most, long leastWaitedNanos) {
+    private void closeTimedOut(ChannelHandlerContext context) {
+        for (Candidate<Channel> candidate : candidates()) {
+            if (!candidate.state().isServers() && candidate.state().lastedNanos() >= CLIENT_TIMEOUT_NANOS) {
+                close(context, candidate);
+            }
+        }
+    }
+
+    private List<Candidate<Channel>> candidates() {
         long nowNanos = System.nanoTime();
-        connections.stream()
+        return connections.stream()
                 .filter(channel -> !closing.contains(channel))
-                .map(channel -> new Idle(channel, channel.attr(TURN).get().waitedNanos(nowNanos)))
-                .filter(idle -> idle.waitedNanos >= leastWaitedNanos)
-                .sorted(Comparator.comparingLong(Idle::waitedNanos).reversed())
-                .limit(most)
-                .toList()
-                .forEach(idle -> {
-                    closing.add(idle.channel);
-                    idle.channel.closeFuture().addListener(_ -> {
-                        closing.remove(idle.channel);
-                        if (context.channel().isOpen()) {
-                            context.executor().execute(() -> acceptIfThereIsRoom(context));
-                        }
-                    });
-                    idle.channel.eventLoop().execute(() -> Transfer.drop(idle.channel));
-                });
+                .map(channel ->
+                        new Candidate<>(channel, channel.attr(TURN).get().stateAt(nowNanos)))
+                .toList();
+    }
+
+    private void close(ChannelHandlerContext context, Candidate<Channel> chosen) {
+        Channel channel = chosen.connection();
+        closing.add(channel);
+        channel.closeFuture().addListener(_ -> {
+            closing.remove(channel);
+            if (context.channel().isOpen()) {
+                context.executor().execute(() -> acceptIfThereIsRoom(context));
+            }
+        });
+        channel.eventLoop().execute(() -> Transfer.drop(channel));
     }
 }

@@ -91,6 +91,9 @@ abstract class Exchange {
             generation = front.guard().generation();
             String caller = front.guard().check(route.access(), headers);
             memory.chargeTo(caller, route.access());
+            if (route.access() != Route.Access.ANYONE) {
+                turn.calledBy(caller);
+            }
             if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
                 turnedAway(new Overload(route, caller));
                 return Reply.failure(Refusal.overloaded());

@@ -1,13 +1,21 @@
 package org.harbinger.server.http;
 
-/** Whose turn it is on a connection, and for how long it has been the client's. Its loop writes, and any thread reads. */
+/** Who is calling on a connection, whose turn it is, and since when. Its loop writes, and any thread reads. */
 final class Turn {
-    private volatile long clientsSinceNanos = System.nanoTime();
+    /** Unless it {@code isServers} turn, the server is waiting for the client to send a request or to read a reply. */
+    record State(String caller, boolean isServers, long lastedNanos) {}
+
+    private volatile String caller = HttpFront.STRANGER;
+    private volatile long sinceNanos = System.nanoTime();
     private volatile boolean servers;
     private int handling;
 
+    void calledBy(String lastCaller) {
+        caller = lastCaller;
+    }
+
     void progressed(long nowNanos) {
-        clientsSinceNanos = nowNanos;
+        sinceNanos = nowNanos;
     }
 
     void handlingBegan() {
@@ -18,13 +26,12 @@ final class Turn {
 
     void handlingEnded() {
         if (--handling == 0) {
-            clientsSinceNanos = System.nanoTime();
+            sinceNanos = System.nanoTime();
             servers = false;
         }
     }
 
-    /** How long the server has waited for the client to send a request or read a reply; negative if it is not waiting. */
-    long waitedNanos(long nowNanos) {
-        return servers ? -1 : Math.max(0, nowNanos - clientsSinceNanos);
+    State stateAt(long nowNanos) {
+        return new State(caller, servers, Math.max(0, nowNanos - sinceNanos));
     }
 }

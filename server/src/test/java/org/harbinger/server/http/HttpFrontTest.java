@@ -31,6 +31,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import org.harbinger.api.Refusal;
@@ -474,6 +475,44 @@ class HttpFrontTest {
             reply.complete(Reply.of("text/plain", "late".getBytes(US_ASCII)));
             assertThat(new String(sockets.getFirst().getInputStream().readAllBytes(), US_ASCII))
                     .contains("200 OK");
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    @Test
+    void theLimitOnConnectionsFallsOnTheCallerThatHoldsTheMost() throws Exception {
+        Semaphore arrived = new Semaphore(0);
+        Route slow = Route.onLoop("GET /slow", Route.Access.APP, _ -> {
+            arrived.release();
+            return new CompletableFuture<>();
+        });
+        Route quick = Route.onLoop(
+                "GET /quick",
+                Route.Access.APP,
+                _ -> CompletableFuture.completedFuture(Reply.of("text/plain", "answer".getBytes(US_ASCII))));
+        List<Socket> sockets = new ArrayList<>();
+        HttpFront.Guard byHeader = (_, headers) -> headers.get("app", "flood");
+        try (HttpFront small = new HttpFront(host, List.of(slow, quick), byHeader, (_, _, _) -> {})) {
+            int smallPort = small.listen(HostPort.parse("127.0.0.1:0"), null, 64);
+            Socket modest = new Socket(InetAddress.getLoopbackAddress(), smallPort);
+            sockets.add(modest);
+            modest.getOutputStream().write("GET /quick HTTP/1.1\r\napp: modest\r\n\r\n".getBytes(US_ASCII));
+            assertThat(modest.getInputStream().read()).isEqualTo('H');
+
+            for (int i = 0; i < 200; i++) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), smallPort));
+                sockets.getLast().getOutputStream().write("GET /slow HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+                assertThat(arrived.tryAcquire(30, TimeUnit.SECONDS))
+                        .as("newcomer %d is let in", i)
+                        .isTrue();
+            }
+
+            modest.getOutputStream().write(("GET /quick HTTP/1.1\r\napp: modest\r\n" + CLOSE).getBytes(US_ASCII));
+            assertThat(new String(modest.getInputStream().readAllBytes(), US_ASCII))
+                    .containsSubsequence("answer", "answer");
         } finally {
             for (Socket socket : sockets) {
                 socket.close();
