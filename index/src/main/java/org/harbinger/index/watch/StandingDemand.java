@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -27,12 +28,19 @@ final class StandingDemand {
 
     private static final int MOST_AT_ONCE = 8;
 
+    /**
+     * The wait for sensors while their gateways are full. A leader offers a waiting search's reads again and again, which is costly and
+     * adds none once the gateway has all that it can take. See journal/cost-of-watches.md.
+     */
+    private static final int BUSY_WAIT_MILLIS = 500;
+
     private final Watches.Search ordinary;
     private final String app;
     private final Loop loop;
     private final SequencedMap<Watch, Query> queued = new LinkedHashMap<>();
 
     private int searching;
+    private boolean gatewayWasBusy;
 
     StandingDemand(Watches.Search ordinary, String app, Loop loop) {
         this.ordinary = ordinary;
@@ -42,7 +50,6 @@ final class StandingDemand {
 
     /** Searches for each watch whose turn has come, and for enough others to reach every sensor that is due a read. */
     void review(List<Watch> watches, Answer whole, long nowNanos) {
-
         if (watches.isEmpty()) {
             return;
         }
@@ -66,7 +73,7 @@ final class StandingDemand {
             // A sensor that has never been read may be one that cannot be, so it is tried only in a watch's turn.
             boolean reachesUnread = hasTurn && unread.removeIf(inside);
             if (due.removeIf(inside) || reachesUnread) {
-                Query waiting = watch.query().withWaitMillis(Query.MAX_WAIT_MILLIS);
+                Query waiting = watch.query().withWaitMillis(gatewayWasBusy ? BUSY_WAIT_MILLIS : Query.MAX_WAIT_MILLIS);
                 queued.putFirst(
                         watch, waiting.maxAgeSeconds() == null ? waiting : waiting.withMaxAgeSeconds(ageSeconds));
                 watch.markDemanded(nowNanos);
@@ -85,6 +92,14 @@ final class StandingDemand {
         return seconds < kindMaxAgeSeconds ? Math.max(1, seconds - WatchLimits.RENEWAL_LEAD_SECONDS) : seconds;
     }
 
+    private void take(Query asked, Rows rows) {
+        if (asked.waitMillis() > 0) {
+            gatewayWasBusy = IntStream.range(0, rows.size())
+                    .anyMatch(row -> rows.label(row) == Label.UNCHECKED && rows.reason(row) == Reason.GATEWAY_BUSY);
+        }
+        SpareRows.giveBack(rows);
+    }
+
     /** A few at a time, so that a group of thousands does not hold up the app's own searches. */
     private void searchNext() {
         while (searching < MOST_AT_ONCE && !queued.isEmpty()) {
@@ -96,7 +111,7 @@ final class StandingDemand {
                         .whenCompleteAsync(
                                 (answer, failure) -> {
                                     if (failure == null) {
-                                        SpareRows.giveBack(answer.rows());
+                                        take(next.getValue(), answer.rows());
                                     }
                                     searching--;
                                     searchNext();
