@@ -215,7 +215,11 @@ public final class TestCluster {
     }
 
     public Loop queryLoop(String server) {
-        return hosts.get(server).queryLoops().getFirst();
+        return queryLoops(server).getFirst();
+    }
+
+    public List<Loop> queryLoops(String server) {
+        return hosts.get(server).queryLoops();
     }
 
     public CompletableFuture<Answer> startSearch(String server, Query query) {

@@ -185,6 +185,17 @@ public final class FairQueue {
                 : null;
     }
 
+    /**
+     * Opens a large job that is never refused or shed. It is for work that was admitted earlier and is repeated one job at a time,
+     * and so slows down by itself in an overload.
+     */
+    public Job readmit(String app) {
+        Job job = new Job(lineOf(app, true), budget.open(app, ByteBudget.Share.LARGE));
+        job.line.coming--;
+        job.begun = true;
+        return job;
+    }
+
     /** Whether even a small job would be refused, so that a request need not be read any further. It counts as refused. */
     public boolean turnsAway(String app) {
         return !lineOf(app, false).hasRoom(1, clock.monotonicNanos());

@@ -56,9 +56,11 @@ public final class IncrementalSearch {
      * Call it on {@code loop}, where it also completes, or fails with a refusal. It neither waits for sensors nor counts as demand.
      *
      * @param since from the last result for the same query, or null for the whole scope
+     * @param isRepeat whether it serves only watches that have begun. Many of those search at the same moment, so refusing them would
+     *     keep an overload going after its cause had ended.
      */
     public CompletableFuture<Result> search(
-            Query query, int mostRows, @Nullable Bookmark since, String app, Loop loop) {
+            Query query, int mostRows, @Nullable Bookmark since, boolean isRepeat, String app, Loop loop) {
         return Futures.attempt(() -> {
             Topology topology = coordinator.topologyFor(query);
             TimedQuery timed =
@@ -66,7 +68,7 @@ public final class IncrementalSearch {
             // In the line for large jobs, an app's watches take turns with its searches, and neither waits behind the
             // other.
             FairQueue queue = coordinator.queueOf(loop);
-            FairQueue.Job job = queue.admit(app, true, true);
+            FairQueue.Job job = isRepeat ? queue.readmit(app) : queue.admit(app, true, true);
             if (job == null) {
                 throw Refusal.overloaded();
             }

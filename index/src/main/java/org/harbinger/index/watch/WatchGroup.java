@@ -144,7 +144,7 @@ final class WatchGroup {
         long begunNanos = lane.nowNanos();
         searching = true;
         incremental
-                .search(asked, mostRows(), whole ? null : bookmark, key.app(), lane.loop())
+                .search(asked, mostRows(), whole ? null : bookmark, joining.isEmpty(), key.app(), lane.loop())
                 .thenAccept(result -> take(asked, result, joining, begunNanos))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {

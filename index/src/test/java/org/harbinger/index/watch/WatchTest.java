@@ -7,11 +7,13 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
@@ -29,6 +31,8 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Cancellable;
+import org.harbinger.runtime.FairQueue;
+import org.harbinger.runtime.Loop;
 import org.junit.jupiter.api.Test;
 
 /** Watches on a simulated cluster, each held to what a search says. */
@@ -276,6 +280,28 @@ class WatchTest {
         cluster.runSeconds(1);
 
         assertThat(cluster.node().watchGroups()).isZero();
+    }
+
+    @Test
+    void manyWatchesThatSearchAtOnceDoNotKeepAnOverloadGoing() {
+        TestCluster cluster = new TestCluster(9, 1);
+        registerPushing(cluster, 4);
+        // Each has a group of its own, and all the groups have one loop.
+        List<View> views = IntStream.range(0, 500)
+                .mapToObj(n -> new View(cluster, "s0", WEST.withMaxAgeSeconds(200 + n)))
+                .toList();
+        cluster.runSeconds(2);
+        for (Loop loop : cluster.queryLoops("s0")) {
+            FairQueue queue = cluster.node().queueOf(loop);
+            Stream.generate(() -> queue.admit("app", true))
+                    .takeWhile(Objects::nonNull)
+                    .toList()
+                    .forEach(FairQueue.Job::close);
+        }
+
+        cluster.runSeconds(5);
+
+        assertThat(views.stream().filter(view -> view.complete).count()).isEqualTo(views.size());
     }
 
     @Test
