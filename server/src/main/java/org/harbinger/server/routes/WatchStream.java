@@ -2,6 +2,7 @@ package org.harbinger.server.routes;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -170,7 +171,7 @@ final class WatchStream implements StreamContent {
         }
         uplink.count(piece.size());
         totals.onBytesSent().accept(piece.size());
-        return allocator.directBuffer(piece.size()).writeBytes(piece.array(), 0, piece.size());
+        return Unpooled.wrappedBuffer(piece.array(), 0, piece.size());
     }
 
     @Override
