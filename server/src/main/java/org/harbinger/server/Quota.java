@@ -11,8 +11,8 @@ final class Quota {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final double LONGEST_GAP_NANOS = 86_400e9;
 
-    /** What an open watch counts as. journal/watches.md has what one costs. */
-    private static final double QUERIES_PER_SECOND_A_WATCH = 0.05;
+    /** What a watch costs where nothing else keeps its sensors fresh. See journal/cost-of-watches.md. */
+    private static final double QUERIES_PER_SECOND_A_WATCH = 0.25;
 
     private final AtomicInteger watches = new AtomicInteger();
 

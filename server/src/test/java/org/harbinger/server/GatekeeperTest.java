@@ -137,7 +137,7 @@ class GatekeeperTest {
 
     @Test
     void shouldHoldAKeysWatchesToItsQuotaEvenAfterThatIsLowered() {
-        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 0.3)));
+        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 1.5)));
         HttpHeaders headers = new DefaultHttpHeaders().add("X-Api-Key", "secret");
         sim.runFor(Duration.ofSeconds(1));
         List<WatchRoute.Permit> permits =
@@ -146,7 +146,7 @@ class GatekeeperTest {
 
         permits.getLast().release();
         gatekeeper.permitWatch(headers).release();
-        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 0.1)));
+        await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 0.5)));
         sim.runFor(Duration.ofSeconds(1));
 
         assertThatThrownBy(permits.get(0)::requireValid).hasMessageContaining("allows 1 watches");

@@ -36,7 +36,7 @@ class QuotaTest {
         Quota shared = new Quota(0);
         shared.addWatches((int) Quota.mostWatches(100));
 
-        assertThat(Quota.mostWatches(100)).isEqualTo(1_000);
+        assertThat(Quota.mostWatches(100)).isEqualTo(200);
         assertThat(IntStream.range(0, 100).filter(_ -> shared.tryTake(100, 0)).count())
                 .isEqualTo(50);
     }
