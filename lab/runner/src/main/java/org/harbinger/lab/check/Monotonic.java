@@ -109,6 +109,12 @@ final class Monotonic {
         }
     }
 
+    /** When the contact with some number was made; 0 if there was none, as for an uplink. */
+    long contactMillis(int sensor, long seq) {
+        LoggedContact contact = readings.find(sensor, seq);
+        return contact == null ? 0 : contact.timeMillis();
+    }
+
     /** Checks a page against the client's marks, and raises them. */
     void checkOrder(int client, ReceivedPage page, int[] indexes) {
         Marks marks =

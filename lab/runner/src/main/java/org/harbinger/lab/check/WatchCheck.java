@@ -36,12 +36,22 @@ final class WatchCheck {
     /** What a watch last said of a sensor. */
     private record Said(Label label, boolean hasReading, long receivedMillis) {}
 
+    /** A reading that a search, sent at {@code askedMillis}, was the first to show. No watch had it before {@code earliestMillis}. */
+    private record Shown(long seq, long askedMillis, long earliestMillis) {
+        static final Shown NOTHING = new Shown(0, 0, 0);
+    }
+
     /** What one watch has said so far. */
     private static final class View {
         final Map<Integer, Said> sensors = new TreeMap<>();
         final Map<Integer, Long> highestSeqs = new HashMap<>();
         long heardMillis;
+        /** When it last became complete again. */
+        long resumedMillis;
+
+        // Neither is true before its first status.
         boolean complete;
+        boolean blind;
     }
 
     private final Findings verified = new Findings();
@@ -54,7 +64,7 @@ final class WatchCheck {
     private final Map<Integer, View> views = new HashMap<>();
 
     /** For each sensor, its highest number so far, by when a search first showed that. Only the last few matter. */
-    private final Map<Integer, TreeMap<Long, Long>> shownSeqs = new HashMap<>();
+    private final Map<Integer, TreeMap<Long, Shown>> shownSeqs = new HashMap<>();
 
     WatchCheck(Roster roster, FaultLog faults, Labels labels, Monotonic monotonic) {
         this.roster = roster;
@@ -67,9 +77,13 @@ final class WatchCheck {
     void noteShown(ReceivedPage page, int[] sensors) {
         Rows rows = page.answer().rows();
         for (int row = 0; !views.isEmpty() && row < sensors.length; row++) {
-            TreeMap<Long, Long> seqs = shownSeqs.computeIfAbsent(sensors[row], _ -> new TreeMap<>(Map.of(0L, 0L)));
-            if (rows.seq(row) > seqs.lastEntry().getValue()) {
-                seqs.put(page.receivedMillis(), rows.seq(row));
+            TreeMap<Long, Shown> seqs =
+                    shownSeqs.computeIfAbsent(sensors[row], _ -> new TreeMap<>(Map.of(0L, Shown.NOTHING)));
+            Shown last = seqs.lastEntry().getValue();
+            if (rows.seq(row) > last.seq() && sensors[row] >= 0) {
+                long earliestMillis =
+                        Math.max(last.askedMillis(), monotonic.contactMillis(sensors[row], rows.seq(row)));
+                seqs.put(page.receivedMillis(), new Shown(rows.seq(row), page.sentMillis(), earliestMillis));
                 seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS))
                         .clear();
             }
@@ -122,7 +136,11 @@ final class WatchCheck {
     }
 
     private void checkStatus(View view, WatchEvent.Status status, WatchRecord record) {
+        if (view.blind && status.complete()) {
+            view.resumedMillis = record.receivedMillis();
+        }
         view.complete = status.complete();
+        view.blind = !status.complete();
         if (!status.complete()) {
             if (!isDisturbed(record)) {
                 report(omitted, "it is blind, though there is no fault", record);
@@ -137,9 +155,7 @@ final class WatchCheck {
                 .forEach(sensor -> report(omitted, roster.sensors().id(sensor) + " is missing", record));
         Set<Integer> allowed = scope.all().boxed().collect(Collectors.toSet());
         view.sensors.forEach((sensor, said) -> {
-            String fault = allowed.contains(sensor)
-                    ? staleness(sensor, said, view.highestSeqs.getOrDefault(sensor, 0L), record)
-                    : "is out of scope";
+            String fault = allowed.contains(sensor) ? staleness(sensor, said, view, record) : "is out of scope";
             if (fault != null) {
                 report(
                         omitted,
@@ -150,11 +166,14 @@ final class WatchCheck {
     }
 
     /** What the watch should have said of a sensor by now, and has not. */
-    private @Nullable String staleness(int sensor, Said said, long highestSeq, WatchRecord record) {
-        TreeMap<Long, Long> seqs = shownSeqs.get(sensor);
-        Map.Entry<Long, Long> due = seqs == null ? null : seqs.floorEntry(sinceMillis(record));
-        if (due != null && highestSeq < due.getValue() && !mayLackReading(sensor, said, due.getKey(), record)) {
-            return "is still at #" + highestSeq + ", though a search showed #" + due.getValue() + " at " + due.getKey();
+    private @Nullable String staleness(int sensor, Said said, View view, WatchRecord record) {
+        long highestSeq = view.highestSeqs.getOrDefault(sensor, 0L);
+        TreeMap<Long, Shown> seqs = shownSeqs.get(sensor);
+        Map.Entry<Long, Shown> due = seqs == null ? null : seqs.floorEntry(sinceMillis(record));
+        if (due != null
+                && highestSeq < due.getValue().seq()
+                && !mayLackReading(sensor, said, due.getValue(), view, record)) {
+            return "is still at #" + highestSeq + " as " + said + ", though a search showed " + due.getValue();
         }
         long agedMillis = sinceMillis(record) - AGEING_MILLIS;
         boolean outlived = said.label() != Label.UNCHECKED
@@ -163,13 +182,21 @@ final class WatchCheck {
         return outlived ? "is still " + said.label() + ", with no evidence within max_age_s" : null;
     }
 
-    /** A rejected row never shows its reading. A fault may hide one, and a move or a forced recovery drops it, from searches too. */
-    private boolean mayLackReading(int sensor, Said said, long shownMillis, WatchRecord record) {
+    /**
+     * A move or a forced recovery drops a reading, from searches too. Any other fault may hide one only while it lasts. A rejected row
+     * never shows its reading, but must have been sent since then, or confirmed by the snapshot of a client that started again.
+     */
+    private boolean mayLackReading(int sensor, Said said, Shown shown, View view, WatchRecord record) {
+        if (said.hasReading()) {
+            return false;
+        }
         long nowMillis = record.receivedMillis();
-        return said.label() == Label.REJECTED
-                || (!said.hasReading()
-                        && (faults.overlaps(shownMillis, nowMillis)
-                                || roster.isWrittenTo(sensor, shownMillis, nowMillis)));
+        boolean isHidden = said.label() == Label.REJECTED
+                ? Math.max(said.receivedMillis(), view.resumedMillis) >= shown.earliestMillis()
+                : isDisturbed(record);
+        return isHidden
+                || faults.hasForcedRecovery(shown.askedMillis(), nowMillis)
+                || roster.isWrittenTo(sensor, shown.askedMillis(), nowMillis);
     }
 
     /** The event shows all that was saved before this time. */

@@ -10,8 +10,15 @@ public final class FaultLog {
 
     public static final String ALL_SERVERS = "all";
 
+    /** The action of an operator's step that may drop saved readings. */
+    public static final String FORCED_RECOVERY = "forced recovery";
+
     /** A fault, from its start until the cluster has had its time to recover. */
-    public record Entry(String action, String target, long fromMillis, long toMillis) {}
+    public record Entry(String action, String target, long fromMillis, long toMillis) {
+        boolean overlaps(long firstMillis, long lastMillis) {
+            return firstMillis <= toMillis && fromMillis <= lastMillis;
+        }
+    }
 
     private final List<Entry> entries = new CopyOnWriteArrayList<>();
 
@@ -34,9 +41,14 @@ public final class FaultLog {
         return sinceMillis;
     }
 
+    public boolean hasForcedRecovery(long fromMillis, long toMillis) {
+        return entries.stream()
+                .anyMatch(entry -> entry.action().equals(FORCED_RECOVERY) && entry.overlaps(fromMillis, toMillis));
+    }
+
     public boolean overlaps(long fromMillis, long toMillis) {
         for (Entry entry : entries) {
-            if (fromMillis <= entry.toMillis() && entry.fromMillis() <= toMillis) {
+            if (entry.overlaps(fromMillis, toMillis)) {
                 return true;
             }
         }

@@ -34,6 +34,7 @@ class PlantedBugTest {
                 arguments(Bugs.PushNumbersForgotten.class, Drill.UPLINKS, "monotonic"),
                 arguments(Bugs.PushAcknowledgedAndDropped.class, Drill.UPLINKS, "durability"),
                 arguments(WatchBugs.WritesPassedOver.class, Drill.WATCHES, "completeness"),
+                arguments(WatchBugs.RejectionKept.class, Drill.WATCHES, "completeness"),
                 arguments(WatchBugs.BlindnessUnsaid.class, Drill.WATCHES, "completeness"),
                 arguments(WatchBugs.VerifiedKept.class, Drill.WATCHES, "freshness"),
                 arguments(Bugs.AttributesDropped.class, Drill.EDITS, "durability"),

@@ -3,6 +3,8 @@ package org.harbinger.lab.burn;
 import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.KnownRows;
+import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.core.table.RecentWrites;
 import org.harbinger.lab.burn.BuggyBuild.Replaces;
@@ -19,6 +21,20 @@ public final class WatchBugs {
         }
 
         private WritesPassedOver() {}
+    }
+
+    /** A new reading of a sensor that stays rejected is not sent. */
+    public static final class RejectionKept {
+        @Replaces(call = "KnownRows.update", in = "index.watch")
+        public static List<KnownRows.Difference> update(KnownRows known, Rows newer, List<String> left) {
+            return known.update(newer, left).stream()
+                    .filter(each -> each.before() == null
+                            || each.before().label() != Label.REJECTED
+                            || newer.label(each.row()) != Label.REJECTED)
+                    .toList();
+        }
+
+        private RejectionKept() {}
     }
 
     /** A server that is cut off goes on saying that its watches are complete. */
