@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * next (Goyal, Vin and Cheng, "Start-time fair queueing", 1996), in short turns between which the loop reads its
  * sockets. Nothing runs while the network has yet to carry what was sent before.
  *
- * <p>A {@link Burst} waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
+ * <p>A burst waits its turn. A line that stands without shrinking is an overload (after Nichols and Jacobson,
  * "Controlling queue delay", 2012), and until it has been calm again it takes only what it can start almost at once.
  * A job that has begun is never shed, since its work so far would be lost.
  */
@@ -29,9 +29,6 @@ public final class FairQueue {
      * caller late, those that it answers too.
      */
     private static final int SOCKET_SHARES = 2;
-
-    /** One look takes in only so many sockets. After one that brought this many requests, more are probably waiting. */
-    private static final int BUSY_LOOK_REQUESTS = NettyTransport.SOCKETS_A_LOOK / 2;
 
     private static final long LONGEST_TURN_NANOS = 16_000_000;
     /** What any step is charged, so that lines take turns on a clock that work does not move. */
@@ -45,12 +42,20 @@ public final class FairQueue {
 
     private static final long BACKED_UP_MEMORY_NANOS = 100_000_000;
 
+    /** A herd lasts two seconds, and so does the worst of a cold start. Until then neither differs from an overload. */
+    private static final long BURST_GROWTH_NANOS = 2_500_000_000L;
+    /** After that, its line must shrink fast enough to be gone in this long. In a surge there is little time to spare for it. */
+    private static final long BURST_DECLINE_NANOS = 12_000_000_000L;
+    /** A line that is working through costly steps is given this long after them to start shrinking. */
+    private static final long COSTLY_GRACE_NANOS = 250_000_000;
     /** Steps are costly when they take this many times what is usual in their line. */
     private static final double COSTLY_TIMES = 1.1;
     /** About how many steps the usual cost is a mean of, and how many the recent cost. */
     private static final int USUAL_STEPS = 4096;
 
     private static final int RECENT_STEPS = 256;
+    /** Our clients give up after five seconds. */
+    private static final long BURST_TIMEOUT_NANOS = 3_500_000_000L;
 
     /** The network counts as the limit for this long after it was last full. */
     private static final long NETWORK_BOUND_NANOS = 1_000_000_000;
@@ -150,7 +155,6 @@ public final class FairQueue {
     private long networkFullNanos;
     private volatile long backedUpUntilNanos;
     private volatile long backlogNanos;
-    private int requestsInLook;
     private boolean turnDue;
     private boolean inStep;
 
@@ -230,21 +234,13 @@ public final class FairQueue {
      * look at the sockets lasts so long that every job admitted during it would be shed, and nothing answered.
      */
     public void catchUp() {
-        requestsInLook++;
-        if (!inStep && isOwedTurn()) {
+        if (!inStep && !waiting.isEmpty() && clock.monotonicNanos() - waitingFromNanos >= SOCKET_SHARES * TURN_NANOS) {
             work();
         }
     }
 
-    private boolean isOwedTurn() {
-        return !waiting.isEmpty() && clock.monotonicNanos() - waitingFromNanos >= SOCKET_SHARES * TURN_NANOS;
-    }
-
     private void turn() {
-        // A request that lies unread can be neither refused nor put before others, so the sockets get their full share.
-        boolean socketsFirst = requestsInLook >= BUSY_LOOK_REQUESTS && !isOwedTurn();
-        requestsInLook = 0;
-        boolean networkFull = !socketsFirst && work();
+        boolean networkFull = work();
         turnDue = !waiting.isEmpty();
         if (turnDue) {
             // A timer, unlike a queued task, runs after the loop has looked at its sockets.
@@ -287,7 +283,7 @@ public final class FairQueue {
     private void publishBacklog() {
         long nanos = 0;
         for (Line line : waiting) {
-            nanos += (long) line.workNanos();
+            nanos += (long) (line.steps.size() * line.recentStepNanos);
         }
         backlogNanos = nanos;
     }
@@ -311,8 +307,11 @@ public final class FairQueue {
         private long usedNanos;
         private int jobs;
 
-        /** Null unless the line is standing. */
-        private @Nullable Burst burst;
+        private long stoodFromNanos;
+        /** From when a standing line has to shrink. */
+        private long shrinkFromNanos;
+        /** The most steps since the line began to stand; 0 if it is not standing. */
+        private int longest;
         /** The mean cost of a step while the line is not standing. */
         private double usualStepNanos;
 
@@ -382,38 +381,42 @@ public final class FairQueue {
         void stepTook(long costNanos) {
             usedNanos += costNanos;
             recentStepNanos += (costNanos - recentStepNanos) / RECENT_STEPS;
-            if (burst == null) {
+            if (longest == 0) {
                 usualSteps = Math.min(usualSteps + 1, USUAL_STEPS);
                 usualStepNanos += (costNanos - usualStepNanos) / usualSteps;
             }
         }
 
-        /** About how long its waiting steps would take. */
-        double workNanos() {
-            return steps.size() * recentStepNanos;
-        }
-
-        private void lookForOverload(long nowNanos) {
-            long waitNanos = waitNanos(nowNanos);
-            if (waitNanos <= SHORT_WAIT_NANOS) {
-                burst = null;
-                return;
-            }
-            if (burst == null) {
-                burst = new Burst(nowNanos, waitNanos);
-            }
-            burst.noteSize(jobs, workNanos(), nowNanos);
-            if (recentStepNanos > COSTLY_TIMES * usualStepNanos && workNanos() < Burst.TIMEOUT_NANOS) {
-                burst.noteCostlySteps(steps.getFirst().sinceNanos, nowNanos);
-            }
-            if (burst.isOverload(jobs, waitNanos, nowNanos)) {
-                noteOverload(nowNanos);
-            }
+        /**
+         * Whether the line is working through a burst of costly steps, and should get to its end in time. More cheap steps
+         * then join than costly ones leave, so the line gets longer while the work in it gets less.
+         */
+        private boolean isServingCostlyBurst() {
+            return steps.getFirst().sinceNanos - stoodFromNanos < BURST_GROWTH_NANOS
+                    && recentStepNanos > COSTLY_TIMES * usualStepNanos
+                    && steps.size() * recentStepNanos < BURST_TIMEOUT_NANOS;
         }
 
         /** Drops the steps at the front that nobody wants, or that have waited too long. */
         void shed(long nowNanos) {
-            lookForOverload(nowNanos);
+            long waitNanos = waitNanos(nowNanos);
+            if (waitNanos <= SHORT_WAIT_NANOS) {
+                longest = 0;
+            } else {
+                if (longest == 0) {
+                    stoodFromNanos = nowNanos;
+                    shrinkFromNanos = nowNanos + BURST_GROWTH_NANOS;
+                } else if (shrinkFromNanos - nowNanos < COSTLY_GRACE_NANOS && isServingCostlyBurst()) {
+                    shrinkFromNanos = nowNanos + COSTLY_GRACE_NANOS;
+                }
+                longest = Math.max(longest, steps.size());
+                double shareAllowed = 1 - (double) (nowNanos - shrinkFromNanos) / BURST_DECLINE_NANOS;
+                // One long pause of the process makes every step late, and is no overload.
+                boolean late = Math.min(waitNanos, nowNanos - stoodFromNanos) > BURST_TIMEOUT_NANOS;
+                if (late || steps.size() > shareAllowed * longest) {
+                    noteOverload(nowNanos);
+                }
+            }
             while (!steps.isEmpty()) {
                 Job first = steps.getFirst().job;
                 boolean late = isOverloaded(nowNanos) && !first.begun && waitNanos(nowNanos) > OVERLOAD_TIMEOUT_NANOS;
@@ -429,7 +432,7 @@ public final class FairQueue {
             Queued first = steps.remove();
             if (steps.isEmpty()) {
                 waiting.remove(this);
-                burst = null;
+                longest = 0;
             }
             return first;
         }
@@ -500,11 +503,6 @@ public final class FairQueue {
         /** The most that it could hold if it were alone. */
         public long mostBytes() {
             return held.mostBytes();
-        }
-
-        /** Whether its line is refusing jobs. */
-        public boolean isOverloaded() {
-            return line.isOverloaded(clock.monotonicNanos());
         }
 
         public boolean isClosed() {

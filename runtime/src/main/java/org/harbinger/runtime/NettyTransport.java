@@ -18,7 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 /** Netty's epoll transport where Netty offers it, and its portable one elsewhere. The two do not mix. */
 public final class NettyTransport {
     /** A loop that read thousands of sockets between its tasks would refuse them all, for having done no work. */
-    static final int SOCKETS_A_LOOK = 128;
+    private static final int SOCKETS_A_LOOK = 128;
 
     private NettyTransport() {}
 
