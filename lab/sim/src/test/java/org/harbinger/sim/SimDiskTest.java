@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Disk;
@@ -94,6 +97,55 @@ class SimDiskTest {
         assertThat(contents("log")).isNotEqualTo(SYNCED);
         machine.disk().restore(image);
         assertThat(contents("log")).isEqualTo(SYNCED);
+    }
+
+    @Test
+    void onlyALargeFileIsKeptOutsideTheHeap() {
+        ByteBuffer small = ByteBuffer.wrap(SYNCED);
+
+        assertThat(FileBytes.resized(small, SYNCED.length, FileBytes.MOST_IN_HEAP)
+                        .isDirect())
+                .isFalse();
+        assertThat(FileBytes.resized(small, SYNCED.length, FileBytes.MOST_IN_HEAP + 1)
+                        .isDirect())
+                .isTrue();
+    }
+
+    @Test
+    void aFileThatOutgrowsTheHeapKeepsItsSyncedBytes() throws IOException {
+        byte[] written = syncLargeFile("log");
+        disk.append("log").write(UNSYNCED);
+
+        cyclePower();
+
+        assertThat(Arrays.copyOf(contents("log"), written.length)).isEqualTo(written);
+    }
+
+    @Test
+    void aCopyOfALargeFileSharesNoBytesWithIt() throws IOException {
+        byte[] written = syncLargeFile("log");
+        SimDisk.Image image = machine.disk().copy();
+
+        for (int i = 0; i < 2; i++) {
+            assertThat(machine.disk().damage()).contains("log");
+            assertThat(contents("log")).isNotEqualTo(written);
+            machine.disk().restore(image);
+            assertThat(contents("log")).isEqualTo(written);
+        }
+    }
+
+    /** Writes in pieces, so that the file starts in the heap. */
+    private byte[] syncLargeFile(String name) throws IOException {
+        byte[] bytes = new byte[2 * FileBytes.MOST_IN_HEAP];
+        new Random(1).nextBytes(bytes);
+        int piece = bytes.length / 16;
+        try (AppendFile file = disk.append(name)) {
+            for (int from = 0; from < bytes.length; from += piece) {
+                file.write(bytes, from, piece);
+            }
+            simulation.await(file.sync(), Duration.ofSeconds(1));
+        }
+        return bytes;
     }
 
     private AppendFile syncedFile(String name) throws IOException {
