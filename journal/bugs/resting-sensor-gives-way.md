@@ -11,7 +11,7 @@ not `budget`. `top` lets such a sensor give way to others.
 **Tests.** `ShortMaxAgeTest.aSensorThatRestsAfterSuchAReadingIsUncheckedForItsBudget` and the second property of `BruteForceTest` fail without the fix. With it, that property also held on 14 seeds.
 
 **What the scan does not judge.** It cannot know what a search will read. So each search is asked twice. The first answer is held to the scope, the registry and the gateways' transmissions, and the
-second to the scan as well. By the code, `top` looks only a few sensors past `limit` for those that may take the place of one that gives way, where the scan looks at all. No seed showed a difference.
+second to the scan as well. By the code, `top` looks only a few sensors past `limit` for those that may take the place of one that gives way, where the scan looks at all. No seed showed a difference, until [more were run](top-skips-nearer-match.md).
 `fields` is drawn on the index's rows, and not through the formats.
 
 **Attempts to break it.** An independent check verified nine docks on real processes, and asked again 1.5 s later with `max_age_s=1`. All were unchecked for `budget`, in a listing and in `top`. It did not try their rank among others.

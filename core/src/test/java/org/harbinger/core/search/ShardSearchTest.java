@@ -180,6 +180,19 @@ class ShardSearchTest {
         assertThat(List.of(two.id(0), two.id(1), three.id(2))).containsExactly("s1", "s2", "s0");
     }
 
+    @Test
+    void topHoldsBothThresholdsToTheProbabilityThatIsShown() {
+        add(0, 0, 0.940175f);
+        add(0, 0, 0.30007f);
+        Query top = Query.of("k", Area.EVERYWHERE, LISTING.range(), Mode.TOP);
+
+        assertThat(labels(top.withThresholds(0.9401, 0.9401), TIMESTAMP)).containsExactly(Label.PREDICTED_MATCH);
+        assertThat(labels(top.withThresholds(0.940126, 0.940126), TIMESTAMP)).isEmpty();
+        assertThat(labels(top.withThresholds(0.3, 0), TIMESTAMP))
+                .containsExactly(Label.PREDICTED_MATCH, Label.PREDICTED_MATCH);
+        assertThat(labels(top.withThresholds(0.30005, 0), TIMESTAMP)).containsExactly(Label.PREDICTED_MATCH);
+    }
+
     private int add(double lat, double lon, float probability) {
         int slot = table.add(Sensor.of("s" + odds.size(), "k", "g", lat, lon), 1);
         odds.add(probability);

@@ -16,12 +16,27 @@ import org.harbinger.core.search.LateMatches;
 import org.harbinger.core.search.ShardSearch;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@code top} query. The shard that holds the centre goes first, and the others are asked only within the
  * distance of its last match. That usually spares them, and keeps them from reading sensors that decide nothing.
+ *
+ * <p>A shard may fill its part with {@link LateMatches}. If those give way to another shard's rows from further on, the first may have
+ * better ones that it did not send. The shards are then asked once more, for more rows and no reads.
  */
 final class Ranking {
+    /** How many rows beyond the limit each shard sends in a deep look. */
+    private static final int DEEP_ROWS = 200;
+
+    /** A row's place in the order of the answer, whatever its tier. */
+    private record Rank(double key, byte[] id) {
+        boolean isBefore(Rank other) {
+            int order = Double.compare(key, other.key);
+            return (order != 0 ? order : Arrays.compareUnsigned(id, other.id)) < 0;
+        }
+    }
+
     private final Coordinator coordinator;
     private final Query query;
     private final Topology topology;
@@ -30,9 +45,13 @@ final class Ranking {
     /** How many looks may have missed a sensor that was changing shards. */
     private int doubted;
 
+    private boolean deep;
+
     // Of the last look.
     private long startedNanos;
     private Area deciding;
+    /** After this rank, a shard may have left out a match in favour of a late one. */
+    private @Nullable Rank seenThrough;
 
     Ranking(Coordinator coordinator, Query query, Topology topology, QueryExecution execution) {
         this.coordinator = coordinator;
@@ -55,6 +74,12 @@ final class Ranking {
             return;
         }
         Rows rows = best(all);
+        if (!deep && mayHaveSkipped(rows)) {
+            deep = true;
+            execution.endWait();
+            start();
+            return;
+        }
         execution.finish(coordinator.answer(
                 rows.counts(),
                 PartMaker.expectedMatches(rows),
@@ -66,54 +91,94 @@ final class Ranking {
 
     private void look(Consumer<List<ShardPart>> then) {
         startedNanos = execution.nowWithSuspendsNanos();
-        float weight = doubted == 0 ? 1 : 0;
+        seenThrough = null;
+        float weight = doubted == 0 && !deep ? 1 : 0;
+        Query asked = deep ? query.withLimit(rowsAsked()) : query;
         Area.Point anchor = query.area().anchor();
         if (anchor == null || !query.area().hasDistances()) {
-            execution.fetchAll(round(then), query, Coordinator.rangesOf(query, topology), query.limit(), weight);
+            execution.fetchAll(round(then), asked, Coordinator.rangesOf(query, topology), asked.limit(), weight);
             return;
         }
         ShardRange home = topology.shardAt(query.kind(), Cells.of(anchor.lat(), anchor.lon()));
         Round atHome = new Round(execution, first -> {
-            Query nearer = narrowed(best(first));
+            Query nearer = narrowed(asked, best(first));
             deciding = nearer.area();
             Round around = round(then);
             first.forEach(around::add);
             for (ShardRange range : Coordinator.rangesOf(nearer, topology)) {
                 if (range.group() != home.group()) {
-                    execution.fetch(around, nearer, range, query.limit(), PartRequest.NOW, null, weight);
+                    execution.fetch(around, nearer, range, asked.limit(), PartRequest.NOW, null, weight);
                 }
             }
             around.done();
         });
-        execution.fetch(atHome, query, home, query.limit(), PartRequest.NOW, null, weight);
+        execution.fetch(atHome.observedBy(this::noteEnd), asked, home, asked.limit(), PartRequest.NOW, null, weight);
         atHome.done();
     }
 
     private Round round(Consumer<List<ShardPart>> then) {
-        return new Round(execution, query.limit(), current -> best(current, Set.of()), then);
+        return new Round(execution, query.limit(), current -> best(current, Set.of()), then).observedBy(this::noteEnd);
     }
 
-    private Query narrowed(Rows found) {
+    private void noteEnd(ShardPart part) {
+        Rows rows = part.rows();
+        if (!ShardSearch.takesOnlyReadings(query) || part.standing() != ShardPart.Standing.CURRENT) {
+            return;
+        }
+        // With room to spare, or with a long shot, a part has all of its shard's matches.
+        if (rows.size() < rowsAsked() || tier(rows, rows.size() - 1) == 2) {
+            return;
+        }
+        Rank last = IntStream.range(0, rows.size())
+                .mapToObj(row -> rank(rows, row))
+                .reduce((a, b) -> a.isBefore(b) ? b : a)
+                .orElseThrow();
+        if (seenThrough == null || last.isBefore(seenThrough)) {
+            seenThrough = last;
+        }
+    }
+
+    private int rowsAsked() {
+        return deep ? Math.min(query.limit() + DEEP_ROWS, Query.MAX_LIMIT) : query.limit();
+    }
+
+    private boolean mayHaveSkipped(Rows best) {
+        return seenThrough != null
+                && IntStream.range(0, best.size()).anyMatch(row -> tier(best, row) == 0 && !isSeen(best, row));
+    }
+
+    private boolean isSeen(Rows rows, int row) {
+        return seenThrough == null || !seenThrough.isBefore(rank(rows, row));
+    }
+
+    private Rank rank(Rows rows, int row) {
+        return new Rank(key(rows, row), rows.idUtf8(row));
+    }
+
+    private double key(Rows rows, int row) {
+        return query.area().hasDistances() ? rows.distanceMeters(row) : -rows.probability(row);
+    }
+
+    private Query narrowed(Query asked, Rows found) {
         int last = query.limit() - 1;
         if (found.size() <= last || tier(found, last) > 0) {
-            return query;
+            return asked;
         }
-        return query.withArea(query.area().within(found.distanceMeters(last)));
+        return asked.withArea(query.area().within(found.distanceMeters(last)));
     }
 
     private Rows best(List<ShardPart> parts) {
         Parts found = new Parts(parts);
-        return parts.size() == 1 ? found.rows() : best(found.rows(), found.staleCopies());
+        return parts.size() == 1 && !deep ? found.rows() : best(found.rows(), found.staleCopies());
     }
 
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all, Set<String> staleCopies) {
-        boolean byDistance = query.area().hasDistances();
-        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(
-                        row -> byDistance ? all.distanceMeters(row) : -all.probability(row))
+        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(row -> key(all, row))
                 .thenComparing(all::idUtf8, Arrays::compareUnsigned);
         List<Integer> ranked = IntStream.range(0, all.size())
                 .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))
+                .filter(row -> !deep || isSeen(all, row))
                 .boxed()
                 .sorted(rank)
                 .toList();

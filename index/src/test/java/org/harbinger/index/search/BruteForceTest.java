@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 import static org.harbinger.index.TestCluster.ids;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -62,6 +65,19 @@ class BruteForceTest {
     @Property(seed = "28", tries = 4, shrinking = ShrinkingMode.OFF)
     void soDoThoseThatWaitForVerifiedMatchesOrTakeOnlyTheNewestReadings(@ForAll long seed) {
         judgeAll(seed, () -> readFor(strictQuery()));
+    }
+
+    @Property(seed = "29", tries = 2, shrinking = ShrinkingMode.OFF)
+    void soDoThoseWithAThresholdJustUnderASensorsProbability(@ForAll long seed) {
+        judgeAll(seed, this::borderlineQuery);
+    }
+
+    /** In each of these, a shard has more late matches than the limit, and after them one that belongs in the answer. */
+    @Example
+    void soDoThoseWhoseLateMatchesGiveWayAcrossShards() {
+        for (long seed : List.of(1069L, 1137L, 2129L)) {
+            judgeAll(seed, () -> readFor(strictQuery()));
+        }
     }
 
     private void judgeAll(long seed, Supplier<Query> queries) {
@@ -116,6 +132,20 @@ class BruteForceTest {
                 .withLimit(oneOf(1 + random.nextInt(12), 1 + random.nextInt(100), 10_000))
                 .withMaxAgeSeconds(random.nextBoolean() ? null : 5 + random.nextInt(300))
                 .withWhere(oneOf(Map.of(), Map.of(), Map.of("third", "1"), Map.of("third", "2", "eleventh", "4")));
+    }
+
+    private Query borderlineQuery() {
+        Query query = query().withWaitMillis(0);
+        server = "s" + random.nextInt(3);
+        double[] chances = known(query).stream()
+                .mapToDouble(Known::probability)
+                .filter(p -> p > 0)
+                .toArray();
+        if (chances.length == 0) {
+            return query;
+        }
+        double threshold = chances[random.nextInt(chances.length)] - 1e-6;
+        return query.withThresholds(threshold, oneOf(0.0, threshold));
     }
 
     private Query strictQuery() {
@@ -265,7 +295,16 @@ class BruteForceTest {
         float p = known.probability;
         return known.fresh
                 ? known.verified
-                : ((p > 0.5f || p >= (float) query.confidence()) && p >= (float) query.rejectBelow());
+                : ((p > 0.5f || shown(p) >= query.confidence()) && shown(p) >= query.rejectBelow());
+    }
+
+    /** Thresholds apply to the probability that an answer shows, which is rounded down to four places. */
+    private static double shown(float probability) {
+        return Float.isNaN(probability)
+                ? Double.NaN
+                : new BigDecimal(Float.toString(probability))
+                        .setScale(4, RoundingMode.DOWN)
+                        .doubleValue();
     }
 
     private static Label label(Query query, Known known) {
