@@ -1,7 +1,7 @@
 # Background work at scale
 
 [The region with five voters](region-with-five-voters.md) answered 27,000 queries a second, against 50,000 with three copies and a target of 100,000. Nobody had profiled it.
-We profiled a small piece of it, and found no single large cost. One cost that five voters had quadrupled is now halved. **That does not recover the rate.**
+We profiled a small piece of it, and found no single large cost. We halved one cost that five voters had quadrupled, saw no gain, and took the change back. **The rate is not recovered.**
 
 ## Method
 
@@ -58,10 +58,12 @@ At that ratio the region's 32,000 contacts a second are 8,000 packets for each s
 
 ## Asking fewer voters
 
+**This change (c664ba1b) was reverted (a4323aa4), because it gained nothing that we could measure.** `BruteForceTest` also failed with it, but that was [a mistake in the test](bugs/top-unrounded-threshold.md).
+
 A read needs a round when an unapplied entry touches its area. With three voters, a follower asks only its leader, which is two messages. With five it asked all four others, which is eight, though two answers confirm it.
 In a large cluster those four differ from group to group, so the messages seldom share a packet.
 
-A round that a read begins now goes to as few voters as it needs: the leader, and those that answered first last time. This is known as a *thrifty* quorum. The rest are asked after one and a half usual rounds and 2 ms.
+With the change, a round that a read begins goes to as few voters as it needs: the leader, and those that answered first last time. This is known as a *thrifty* quorum. The rest are asked after one and a half usual rounds and 2 ms.
 The rule for what confirms a round is the same, so safety does not rest on this. Rounds on a tick still go to all. They share their packets, and they keep the choice of voters up to date.
 
 | Messages in a round | Before | After |
@@ -81,7 +83,7 @@ We ran c664ba1b without and with this change in turn, twice each, and measured 2
 | Second pair | 3,190 → 2,953 | 0.67 → 0.31 | 1.06 → 0.51 | 0.63 → 0.61 |
 
 **Packets fell by 5% and 7%, which is less than like runs differ.** The fall in CPU is the machine's, since the query threads show it too. So most packets here are not rounds.
-A server in the region gets eight times the queries, and the change should count for more there, but we have not measured that. `ConfirmationTest` checks the halving itself.
+A server in the region gets eight times the queries, and the change should count for more there, but we have not measured that. That commit's `ConfirmationTest` checks the halving itself.
 No run broke a promise, though these short ones had too few cases for `monotonic`. In the first pair, contacts were 5.36 and 5.32 a sensor-hour.
 
 ## Tried and dropped

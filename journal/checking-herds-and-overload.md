@@ -25,6 +25,8 @@ The slowest answer from a healthy server took 5 ms, against 8 ms without the cha
 This is modest evidence. The check did not count how many reads used a lease and so needed no round, and it added no delay or loss to the network.
 From the code, the change alters who is asked first, and leaves alone the rule for when a round is confirmed.
 
+The change was later reverted (a4323aa4), because [it gained nothing that we could measure](background-at-scale.md#asking-fewer-voters). `BruteForceTest` had also failed with it, through [a mistake in the test](bugs/top-unrounded-threshold.md).
+
 ## Telling a burst from an overload
 
 `Burst` counts open jobs, and gives a level line as little as 500 ms to start shrinking. We guessed that this would shed a sudden herd whose searches take several steps, since none ends until all have begun. The guess was wrong.
