@@ -129,7 +129,9 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [costs-that-grow](costs-that-grow.md): Several costs that grew with the cluster were cut, and 1,000 simulated servers came back from a power cut by themselves. On real servers, growth under load still cost answers while the new ones were cold.
 - [scaling-curve](scaling-curve.md): Through the Java client, a query costs no more CPU on 24 servers than on 3. The highest rate that each server answered in full did fall.
 - [region-with-five-voters](region-with-five-voters.md): Twenty servers with 20 million sensors kept the promises, but answered far fewer queries than they had with three copies. The cause is not yet known.
-- [background-at-scale](background-at-scale.md): A profile of a small piece of the region is flat, and messages, entries and fsyncs are nearly half of it. A read now asks only as many voters as it needs, which does not recover the rate.
+- [background-at-scale](background-at-scale.md): A profile of a small piece of the region is flat, and messages, entries and fsyncs are nearly half of it. Asking fewer voters to confirm a read gained nothing measurable, and was taken back.
+- [five-hundred-machines](five-hundred-machines.md): 500 servers on 500 machines answered every query whole through faults, and kept the promises. 1,000 machines could not be had.
+- [herds-across-shards](herds-across-shards.md): Two cures for a herd on one-core servers were built, and both lost.
 - [spread-rehearsal](spread-rehearsal.md): Two rehearsals on 56 one-core servers both failed, so the run on 1,000 machines was put off. Restarts became much quicker but are still too slow, and herds still fail.
 
 ## Devices and imports
@@ -169,6 +171,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [testers](testers.md): Three bug hunts on real processes, of which the third still found bugs in every part. It lists the leads that nobody had followed.
 - [five-voters-check](five-voters-check.md): A check of five voters found two ways to lose an acknowledged write. Both are fixed.
 - [checking-quorum-reads-and-tiles](checking-quorum-reads-and-tiles.md): A check of the new read path found three bugs, which are fixed, and the errors that led to [bounded-chances](bounded-chances.md).
+- [checking-herds-and-overload](checking-herds-and-overload.md): A check of the cures for herds, of asking fewer voters, and of bursts.
 - [checking-rows-http-and-watches](checking-rows-http-and-watches.md): A check of copied rows, HTTP/1, watches and inherited states found six bugs, which are fixed, and why an overload resets connections.
 - [upgrade-to-0.2.0](upgrade-to-0.2.0.md): Real clusters of both earlier releases came through the upgrade to 0.2.0 with every sensor and acknowledged write.
 - [tests-that-met](tests-that-met.md): Four tests failed when separate fixes were merged. One showed a bug, and three were wrong and were replaced.
