@@ -19,7 +19,7 @@ import tools.jackson.core.JacksonException;
 /** A {@link Call} over HTTP, on its {@link ClientLane}. A round in which no server's certificate was trusted ends it. */
 final class HttpCall<T> extends Call<T, ServerLink> {
     private static final long DEADLINE_NANOS = 5_000_000_000L;
-    private static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
+    static final long TICKETS_DEADLINE_NANOS = 35_000_000_000L;
     private static final String UNTRUSTED =
             "its certificate is not trusted for that name; name its authority with --trust, or trust() in Java";
 

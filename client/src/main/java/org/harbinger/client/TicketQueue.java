@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.transport.Line;
@@ -26,21 +27,25 @@ final class TicketQueue {
 
     private static final int MOST_WAITING = 8 * MOST_AT_ONCE;
 
-    private record Waiter(Future<?> write, CompletableFuture<String> ticket) {}
+    private static final long EXPIRY_PERIOD_NANOS = 100_000_000;
+
+    private record Waiter(Future<?> write, CompletableFuture<String> ticket, long sinceNanos) {}
 
     private final Supplier<ClientLane> lanes;
+    private final LongSupplier monotonicNanos;
     private final Map<String, String> headers;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private boolean fetching;
 
     TicketQueue(Supplier<ClientLane> lanes, Map<String, String> headers) {
         this.lanes = lanes;
+        this.monotonicNanos = lanes.get()::nowNanos;
         this.headers = headers;
     }
 
     /** The result may never complete if {@code write} is given up first. */
     CompletableFuture<String> take(Future<?> write) {
-        Waiter waiter = new Waiter(write, new CompletableFuture<>());
+        Waiter waiter = new Waiter(write, new CompletableFuture<>(), monotonicNanos.getAsLong());
         synchronized (this) {
             if (waiting.size() >= MOST_WAITING) {
                 return CompletableFuture.failedFuture(
@@ -69,7 +74,11 @@ final class TicketQueue {
                 reply -> true,
                 null);
         ClientLane lane = lanes.get();
-        lane.submit(() -> lane.call(request)).whenComplete((tickets, failure) -> {
+        CompletableFuture<List<String>> issued = lane.submit(() -> {
+            keepExpiring(batch, lane);
+            return lane.call(request);
+        });
+        issued.whenComplete((tickets, failure) -> {
             fetch();
             for (int i = 0; i < batch.size(); i++) {
                 if (failure == null) {
@@ -79,6 +88,20 @@ final class TicketQueue {
                 }
             }
         });
+    }
+
+    /** The request's own deadline is not enough, since a write may have waited as long for the request before it. */
+    private void keepExpiring(List<Waiter> batch, ClientLane lane) {
+        long nowNanos = monotonicNanos.getAsLong();
+        for (Waiter waiter : batch) {
+            if (!waiter.ticket.isDone() && nowNanos - waiter.sinceNanos > HttpCall.TICKETS_DEADLINE_NANOS) {
+                waiter.ticket.completeExceptionally(
+                        new Refusal(Refusal.Code.UNAVAILABLE, "no server issued a ticket in time"));
+            }
+        }
+        if (!batch.get(batch.size() - 1).ticket.isDone()) {
+            lane.schedule(EXPIRY_PERIOD_NANOS, () -> keepExpiring(batch, lane));
+        }
     }
 
     private synchronized List<Waiter> nextBatch() {

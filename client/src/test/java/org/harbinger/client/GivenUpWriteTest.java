@@ -139,6 +139,22 @@ class GivenUpWriteTest {
     }
 
     @Test
+    void theWaitForATicketIncludesTheTimeBehindAnEarlierWrite() {
+        world.ticketMillis = () -> 100_000;
+        CompletableFuture<?> first = start(operator -> operator.deleteSensor("1"));
+        world.runMillis(5_000);
+        CompletableFuture<?> second = start(operator -> operator.deleteSensor("2"));
+
+        world.runMillis(34_000);
+        assertThat(first).isCompletedExceptionally();
+        assertThat(second).isNotDone();
+
+        world.runMillis(1_100);
+        assertThat(second).isCompletedExceptionally();
+        assertThat(((Refusal) second.exceptionNow()).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+    }
+
+    @Test
     void aRecoveryNeedsNoTicket() {
         var _ = start(operator -> operator.call("POST", "/v1/recoveries", Map.of()));
 
