@@ -46,3 +46,7 @@ Our reading of each thread's time failed, so we still cannot say which work it i
 
 Profile that quarter, with five copies and with `replicas=3`. If the copies are the cause, the sizing guide must say so.
 [background-at-scale.md](background-at-scale.md) has the profile of a smaller piece, with five copies.
+
+## The question for a second run
+
+Are the five copies the cause? The same twenty servers with `replicas=3` would say, if we also record each thread's time. Five servers cannot, since each has 4 peers in place of 19, and one machine has no tunnel to pay for packets.
