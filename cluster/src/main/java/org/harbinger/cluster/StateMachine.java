@@ -15,6 +15,11 @@ public interface StateMachine {
     /** Applies a command that is fsynced on a majority. Indexes rise, with gaps. The result goes to the proposer. */
     ByteString apply(long index, ByteString command);
 
+    /** What the leader logs for a command that has reached it, which may have been on its way for any time. */
+    default ByteString beforeLogging(ByteString command) {
+        return command;
+    }
+
     /**
      * Names what a logged command may change, for {@link Group#readNow}; null for everything. The commands between the
      * last one applied and this one all have keys, and it is asked again once any of them has been applied.

@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,11 +13,14 @@ import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules.Schedule;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
+import org.harbinger.runtime.Clock;
 
 /**
  * Applies the readings that sensors send by themselves. They cost no budget, and never verify.
@@ -45,6 +49,12 @@ final class Pushes {
     /** Keeps the leader's entry small. The rest follow a second later. */
     private static final int MOST_DUE = 2_000;
 
+    /** Well under the 5 s by which a reading must be ahead of an entry to count as misdated. */
+    private static final long LATE_MILLIS = 1_000;
+
+    /** How an entry of pushes begins, so that no other command need be parsed. */
+    private static final ByteString OBSERVE_TAG = observeTag();
+
     /** What a value is good for. Each includes those before it. */
     enum Use {
         SETS_VALUE,
@@ -54,6 +64,34 @@ final class Pushes {
     }
 
     private Pushes() {}
+
+    /**
+     * For the leader: gives its own time to an entry of pushes that was held up on its way. By its sender's time, the readings that were
+     * saved meanwhile would be in the future. They would count as misdated, and its older ones would replace them.
+     */
+    static ByteString redatedIfLate(ByteString bytes, Clock clock) {
+        if (!bytes.startsWith(OBSERVE_TAG) || !clock.givesAges()) {
+            return bytes;
+        }
+        Command command = Futures.parse(Command.parser(), bytes);
+        Observe observe = command.getObserve();
+        long nowMillis = clock.wallMillis();
+        if (observe.getPushesCount() == 0 || nowMillis - observe.getAtMs() <= LATE_MILLIS) {
+            return bytes;
+        }
+        return command.toBuilder()
+                .setObserve(observe.toBuilder().setAtMs(nowMillis))
+                .build()
+                .toByteString();
+    }
+
+    private static ByteString observeTag() {
+        ByteString tagAndLength = Command.newBuilder()
+                .setObserve(Observe.getDefaultInstance())
+                .build()
+                .toByteString();
+        return tagAndLength.substring(0, tagAndLength.size() - 1);
+    }
 
     static List<PushFate> apply(ShardState state, Observe command) {
         List<PushFate> fates = new ArrayList<>(command.getPushesCount());

@@ -49,6 +49,33 @@ class PushedReadingsTest {
         assertThat(cluster.settle().problems()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"s0", "s1", "s2"})
+    void aPushThatAPausedServerHeldDoesNotReplaceANewerOne(String holder) {
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        IndexNode other = cluster.node(holder.equals("s0") ? "s1" : "s0");
+
+        // Each round stops the server at a later step of its push.
+        for (int micros = 0; micros <= 1_000; micros += 100) {
+            cluster.settle();
+            var _ = cluster.node(holder)
+                    .registry()
+                    .push(List.of(PushedReading.of("d", 3, cluster.sim.nowMillis())), "");
+            cluster.sim.runFor(Duration.ofNanos(1_000L * micros));
+            cluster.machine(holder).pauseAtNextSend();
+            cluster.runSeconds(20);
+            PushedReading newer = PushedReading.of("d", 9, cluster.sim.nowMillis());
+            assertThat(cluster.await(other.registry().push(List.of(newer), "")).created())
+                    .isOne();
+
+            cluster.machine(holder).resume();
+            cluster.runSeconds(5);
+
+            assertThat(cluster.await(other.registry().get("d")).reading().value())
+                    .isEqualTo(9);
+        }
+    }
+
     @Test
     void eachBadRowIsRefusedAndTheRestAreSaved() {
         cluster.await(cluster.registry().put(dock("d", 51.5)));
