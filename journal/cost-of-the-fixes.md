@@ -1,6 +1,6 @@
 # What the fixes cost in all
 
-[The results](../docs/results/speed.md#speed-beside-010) have every run. Each comparison was made once, against aa481e6, and nothing was done to win any of it back.
+[The results](earlier-timings.md#speed-beside-010) have every run. Each comparison was made once, against aa481e6, and nothing was done to win any of it back.
 
 | Measured | On | Fixes that came later |
 |---|---|---|

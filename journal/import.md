@@ -26,7 +26,7 @@ network's training at 347. Times recur across sensors, so they are remembered: t
 22.7 s, in one run each. A file whose times all differ gains nothing. In an export of 500,000 sensors, guarding cells
 took 79 samples against 117 for parsing the replies. A quick test for ordinary text took the CPU time from 8.0 to 7.0 s,
 which is no better than an earlier run without it and without the profiler; the wall time, 6.1 s before and 10.5 s
-after, followed the machine's load. [Timings](../docs/results/speed.md#each-interface) has two million rows on three servers.
+after, followed the machine's load. [Timings](earlier-timings.md#each-interface) has two million rows on three servers.
 
 **Guesses.** Small files made after other systems' bug reports showed the importer sure and wrong in five ways, all with exit 0.
 

@@ -1,7 +1,7 @@
 # Speed peers
 
 The goal was twice the best peer's queries per core, JSON against JSON. It is missed. At first Lucene did about three times
-ours. The table is in [the results](../docs/results/speed.md#throughput).
+ours. The table is in [the results](earlier-timings.md#throughput).
 
 ## Making the peers strong
 

@@ -1,0 +1,140 @@
+# Timings before 0.3.0
+
+These were the published timings until 0.3.0 replaced them. We keep them to show where each figure came from. "This version" in the first section is 0.2.0.
+The sections on throughput, waits and interfaces are mostly of 0.1.0, and the rest are of builds between 0.2.0 and 0.3.0.
+The current figures are under [speed](../docs/results/speed.md) and [failures](../docs/results/failures.md).
+
+## Speed beside 0.1.0
+
+This version answers **18% fewer queries for each core** than 0.1.0, and **leaves the 10 ms bound at 12,000 a second,** which 0.1.0 kept. After a pause or a cut it waits longer, and after a pause its answers stay whole.
+The two ran in turn, three times each, on an otherwise idle 32-core AMD EPYC machine, with two million sensors on three servers of four cores. A cell has every run, in order. No promise was broken.
+
+| | 0.1.0 | This version |
+|---|--:|--:|
+| **12,000 a second:** queries a core-second | 2,149; 2,223; 1,995 | **1,785; 1,757; 1,707** |
+| No-wait p99, ms (bound: 10) | 5.1; 6.5; 5.8 | **11; 14; 15** |
+| Failed, of 240,308 | 0; 0; 0 | **1**; 0; 0 |
+| **22,000 a second:** queries a core-second | 2,417; 2,449; 2,219 | 2,009; 2,009; 2,024 |
+| No-wait p99, ms | 72; 169; 146 | 274; 433; 313 |
+| Failed, in 10 s | 0; 0; 0 | **1,590**; 0; 0 |
+| **Writes:** two million registrations, s | 39; 35; 34 | 37; 40; 36 |
+| Fitting and uploading their models, s | 30; 26; 27 | 33; 32; 30 |
+| Live bytes for each replica of a sensor | 374; 376; 376 | 389; 391; 390 |
+| **Faults at 8,000 a second.** A pause: no-wait p99 over 10 s, ms | 101; 148; 149 | **405; 490; 460** |
+| Incomplete answers; the last, s after it began | 2,331, 14; 1,524, 1.2; 1,850, 11 | None |
+| A cut: p99, ms | 152; 145; 149 | **530; 423; 1,278** |
+| Incomplete answers; the last, s after it began | 1,597, 6.1; 1,102, 1.2; 1,103, 1.3 | 1,807, **5.1**; 1,198, **4.6**; 2,416, **4.6** |
+| A kill: p99, ms, with no incomplete answer | 9; 10; 10 | 81; 14; 22 |
+| Restart of that server, s | 12; 10; 13 | 17; 14; 15 |
+| During 100,000 registrations: p99, ms | 17; 31; 14 | 54; 45; 40 |
+
+No query failed in the runs with faults. Both commands are `trial` on generated traces, with `--fit quick --format json --pin 0-3,4-7,8-11`. The first adds
+`scenarios/harborline-peak.yaml --rate 12000 --warm-up 60s --duration 20s --client plain --then 22000:10`, and the second `scenarios/peak-faults.yaml --rate 8000`.
+[The journal](cost-of-the-fixes.md) has the commits. The next four sections are of 0.1.0, on other days and seeds, and were not measured again.
+
+## Throughput
+
+**The targets are missed.** Three four-core servers keep to the latency bounds at 12,000 queries a second in JSON on every seed, where the target is 60,000. On the
+seed with the smallest answers they held 20,000 for 60 s, and shed queries from 36,000. At each one's best rate they do 0.8 times Lucene's queries for each core, where the target is twice.
+
+The three ran in turn on seeds 31 to 33, for 10 s at each rate, on 12 of 32 AMD EPYC cores whose host had other work. No query failed and no promise was broken. The commands are
+`trial scenarios/harborline-peak.yaml --rate 12000 --warm-up 60s --format json --client plain --pin 0-3,4-7,8-11 --then 22000:10,16000:10:gzip` and [`lab/peers/run`](../lab/peers/README.md).
+
+| Queries a second | Queries a core-second | No-wait p99, ms (bound: 10) | kB an answer |
+|---|--:|--:|--:|
+| 12,000 | **2,306, 2,557, 2,414** | **6.4, 7.6, 8.5** | 39 to 45 |
+| 22,000 | **3,336, 3,140, 3,066** | 6.0, **16, 20** | 36 to 46 |
+| 16,000 in gzip (target: 40,000) | 2,595, 2,406, 2,399 | 6.1, **34**, 7.5 | 8 to 10 |
+| 22,000, packed | 3,780, 3,318, 3,431 | **16**, 5.8, 9.3 | 8 to 10 |
+| First release, 12,000 | 1,514, 1,510, 1,639 | 22, 23, 17 | 40 to 50 |
+| Lucene, 12,000 | 3,886, 3,762, 3,852 | 11, 13, 14 | 51 to 59 |
+| Lucene at its best, 22,000 to 30,000 | 4,173, 3,948, 3,913 | 22, 26, 34 | 48 to 59 |
+
+Larger counts and pages kept their bound of 50 ms. Part of the gain over the release is that its trial starts with older history, and made
+four times the contacts. Lucene makes no forecasts and has no replicas. One of our runs failed `tails` for bays, and rivers had too few cases for it. [The journal](query-path.md#the-figures) has every step.
+
+## Loading
+
+**The load takes too long, but searches stay within their bound.** A trial with `--queries-while-loading` registered two million sensors on three warm servers of four cores, beside 3,000 queries a second in JSON by plain HTTP.
+It ran once, with another trial on the same 32-core machine. No query failed or was incomplete; no answer was checked.
+
+| | Target | Measured |
+|---|--:|--:|
+| Two million registrations, s | 45 | **59** |
+| Meanwhile: no-wait p50 / p99, ms | p99 of 20 | 0.7 / 12 |
+
+One of those servers was then killed and restarted, at 12,000 queries a second. It got its full share as soon as it was ready, and refused nothing from then on.
+
+| | Target | Measured |
+|---|--:|--:|
+| Ready after, s | 30 | **37** |
+| The cluster's no-wait p99 in each of the next five seconds, ms | 50 | **84, 102,** 31, 34, 20 |
+
+The journal has the earlier runs of [the load](bulk-loads-and-queries.md) and [the restart](catching-up.md).
+
+## Each interface
+
+`lab/timings SENSORS`, once at each size, with three servers and the field on eight cores and no other queries. It ran before the last changes to the planner and the compiler's flags. Requests are medians.
+
+| | 200,000 sensors | 2 million |
+|---|--:|--:|
+| A 2 km listing in JSON; in gzip; the nearest ten, ms | 1.1; 1.2; 1.1 | 2.0; 2.5; 1.1 |
+| A city-wide count; with an edge that nobody has asked (bound: 50), ms | 1.1; 20 | 1.2; **126** |
+| Every page of the city's bays, s | 0.8 | 9.9 |
+| A registration; a model upload, ms | 12; 9 | 12; 7 |
+| `status`; `export`; `backup`, s | 1.1; 4.9; 4.9 | 1.1; 12; 16 |
+| `import` into a new cluster; `restore`, s | 17; 25 | 40; 45 |
+
+
+## Wait and overload
+
+Each figure is one run unless it says otherwise, on generated traces and in JSON, on a 32-core AMD EPYC machine that also ran the load and other trials on other cores.
+
+**Faults.** `trial scenarios/peak-faults.yaml --rate RATE --format json --pin 0-3,4-7,8-11`: 2 million sensors, three servers of four cores, and the Java client.
+**The goal is missed** at its 20,000 queries a second. That run had recorded traces, and its host withheld a core on average; 10% of queries outside the faults failed too. No promise was broken.
+
+| | Goal, no-wait p99 | 20,000: p99 | Failed | Whole again | 8,000, on an earlier build: p99, with none failed |
+|---|--:|--:|--:|--:|--:|
+| Pause | 100 ms | **1,803 ms** | **59,469** | **18 s** | 97 ms |
+| Cut-off | 100 ms | **849 ms** | **6,920** | **9.5 s** | 90 ms |
+| Kill | 100 ms | 96 ms | 0 | at once | 24 ms |
+| Split | 20 ms | **657 ms** | 1,899 not whole | | 36 ms |
+| 100,000 registrations and models in 10 s | 20 ms | **949 ms** | 74,645 not whole | | 52 ms |
+
+**Three failures at once.** `scenarios/three-at-once.yaml` has a storm, a killed server, a surge to 9,000 queries a second and herds of 10,000. We ran a version shortened to 46 s, three times, with two million sensors
+and three replicas on four servers of four cores, through the Java client in the binary form, on recorded traces and an otherwise idle machine. All 332,300 queries of each run were answered whole. In a herd the slowest no-wait query took 0.6 to 1.8 s.
+Those runs did not check the promises. One longer run, on generated traces, was cut off after 444 of its 480 s. It answered **99.81%** whole (target 99.9%), and its promises were not checked either. [The journal](collapse.md) has the method.
+
+**Overload.** `lab/overload CLIENT DIR SERVERS`: 100,000 sensors, one core a server, the range of three runs. A server carries about 3,300 a second, or 500 of the JavaScript load's costlier queries.
+
+| Client, servers | Times capacity | Answered whole, a second | Refusals, p99 | Whole again | Slowest status or write |
+|---|--:|--:|--:|--:|--:|
+| Java, 1 | 5; 16 | 3,191 to 3,459; 2,436 to 3,881 | 8; 37 ms | 0.6 s | 0.1 s |
+| JavaScript, 1 | 4; 13 | 375 to 596; 408 to 540 | under 50 ms | not measured | 0.2 s |
+| Plain, 3 | 1.6; 5 | 7,970 to 10,762; **1,701 to 7,112** | 14 ms; **6 s** | 0.3; **5 s** | 0.2 s |
+| Plain, 1 | 5; 16 | **299 to 1,704; 1 to 11** | **6 s** | **8 s** | **2.3 s** |
+| Plain with no queue of its own, 1 | 5; 16 | **1,150 to 1,630**; 1,536 to 1,713 | **449 ms** | 0.5 s | 0.2 s |
+
+**Plain HTTP misses:** from about five times capacity a server cannot refuse fast enough, and a caller that queues for connections then collapses. Put a rate limiter before such callers.
+Repeated refusals have since become cheaper, but the collapse remains, and the table has not been measured again.
+Another app kept every answer, but only 79% to 92% in that collapse on one server. The figures skip a surge's first half, or third for JavaScript; its first 3 s are slow, since it may be a herd.
+
+**Packet loss.** `lab/lossy DIR 10`: every host loses 10% of the packets that it sends, and delays the rest by 20 to 40 ms. All 6,006 queries, at 100 a second,
+were answered whole, with a no-wait p50 / p99 / slowest of 0.2 / 1.1 / 1.6 s.
+
+## Failures and restarts
+
+`harbinger burn --seeds 10008001..10009500` passed 1,487 of its 1,500 seeds on commit 8d93ad75. Two showed [ages that were too young](bugs/ages-after-wrong-clocks.md), eight read sensors less often than the burn requires, and three waited for a step that the simulated
+operator does not take. [The journal](burn-faults.md) has each. **Of the 1,500 seeds before those, 40% needed a forced recovery, against
+a target of 17%.** The burn stops a second server as it destroys one, and three replicas then have [a floor of about a quarter](restart-gate.md#why-three-replicas-cannot-reach-17).
+
+| Two million sensors, with three servers and the field on eight cores; one run each | Target | Measured |
+|---|--:|--:|
+| One server killed and restarted (`lab/loading`): until its replicas have caught up, s | 10 | 8.2 |
+| All three: until they have caught up, and until a whole count, s | 10 | **13.2, 14.9** |
+| One dead for 10 s and another restarted: until a whole count, s (an earlier build) | | 6.5 |
+| A write that must wait for the operator is refused after, s (an earlier build) | 2 | 0.17 |
+
+Five one-core servers took **30 to 35 s** to answer whole after a power cut. In the simulation, [read leases](consistent-reads.md#what-it-costs) add nothing to the failover of reads, 0.6 ms to a write, and
+350 ms to the first write after a server is lost. With 400 MB heaps, a load of 1.5 million sensors was refused at 649,400, with no server lost.
+
