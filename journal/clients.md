@@ -1,7 +1,7 @@
 # Clients that do not make an overload worse
 
 At twice capacity, plain HTTP got 27,500 whole answers a second and our Java client 868. It needed a connection for each request,
-cancelled by closing it, and retried at once. Current figures are in [the results](earlier-timings.md#wait-and-overload), and each run is in [overload.md](overload.md).
+cancelled by closing it, and retried at once. Later figures are in [the earlier timings](earlier-timings.md#wait-and-overload), and each run is in [overload.md](overload.md).
 
 ## The transport
 

@@ -1,7 +1,7 @@
 # The slowest requests
 
 After a pause the no-wait p99 over 10 s was 282 ms, and after a kill 565 ms, against a goal of 250. A bulk load took it
-to 155 to 296 ms. The current figures are in [docs/performance.md](earlier-timings.md#throughput). Runs here are `trial`
+to 155 to 296 ms. Later figures are in [the earlier timings](earlier-timings.md#throughput). Runs here are `trial`
 on a 330,000-sensor cut of the peak at 3,000 queries a second. "Quiet" means three cores for each server and nothing else
 on them; "busy" means 21 shared cores at a load average of 50 to 70, which shows only the direction.
 

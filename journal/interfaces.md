@@ -1,7 +1,7 @@
 # Every interface: assumptions, memory and timings
 
 All of this was measured on a shared 32-core machine at a load average of 35 to 75, so CPU times say more than wall times.
-[The results](earlier-timings.md#each-interface) has the present figures.
+[The results](earlier-timings.md#each-interface) has later figures.
 
 ## What we assumed of libraries and formats
 

@@ -1,0 +1,28 @@
+# Timing 0.3.0
+
+We planned six runs on one 32-core AMD EPYC virtual machine, with the new seed 70913. Ours were of 719c7711. **Only two ran to their end,** and none was repeated.
+[The results](../docs/results/speed.md) have the figures.
+
+| Run | What happened | Seconds that the cores waited for their host |
+|---|---|--:|
+| `harborline-peak` | It finished and passed. We did not keep the verdicts of its gates. | 11, with the next |
+| Lucene, with 2,600 updates a second | It finished. It started while our trial was reading back and checking, which took 69 s and may have overlapped its warm-up. We did not trace its 18 failures. | |
+| 30,000 watches | All four phases ran. Our limit of 400 s ended it before its report, so the bytes, the delay and the checks were lost. | 2 |
+| `peak-scattered` | Its field could not bind a port, probably because we started it at the same moment as the watches' trial. | |
+| `peak-faults` | We added `--queries-while-loading`, which sends this scenario's 20,000 a second. Loading took most of our limit of 480 s, which ended the run before its first fault. | 9 |
+| 0.2.0 | The host was busy, and our limit ended it before its report. At 20,000 a second for 8 s, 55,998 queries failed, the no-wait p99 was 1,015 ms, and a core-second gave 1,246. We draw no comparison from it. | 391 |
+
+## Watches
+
+The traffic's 3,000 queries a second got 1,187, 736, 1,089 and 599 for each core-second in the four phases of 20 s. That is 2.53 cores alone, 4.08 with the watches, 2.75 alone again, and 5.01 with polling.
+Over the mean of the two quiet phases, watches added 1.44 cores and polling 2.37, so the share is 61%. [The first design](watches.md#results) had 130%.
+
+## Loading beside 20,000 queries a second
+
+Of 7,078,956 queries, 137,230 failed and none was incomplete. The no-wait p99 of each 3 s was 337 ms at first, then 5 to 23 ms for half a minute, and rose with the city to 851 ms at worst.
+[The pacer](bulk-loads-and-queries.md) holds a load while queries queue, which is the likely reason for the 355 s. We did not profile it.
+
+## The rules for sizing
+
+The servers used 5.1, 6.8, 8.7 and 10.8 cores at 12,000, 20,000, 30,000 and 40,000 queries a second. A line through those gives 0.21 cores for each 1,000 a second, and 2.6 for the two million sensors.
+The bounds held with 1.8 times the cores that were used, and not with 1.4. We kept the headroom of 2.5, since this is one run with no fault.
