@@ -15,7 +15,7 @@ We planned six runs on one 32-core AMD EPYC virtual machine, with the new seed 7
 ## Watches
 
 The traffic's 3,000 queries a second got 1,187, 736, 1,089 and 599 for each core-second in the four phases of 20 s. That is 2.53 cores alone, 4.08 with the watches, 2.75 alone again, and 5.01 with polling.
-Over the mean of the two quiet phases, watches added 1.44 cores and polling 2.37, so the share is 61%. [The first design](watches.md#results) had 130%.
+Over the cheaper quiet phase, as the trial reckons it, watches added 1.55 cores and polling 2.48, so the share is 62%. [The first design](watches.md#results) had 130%.
 
 ## Loading beside 20,000 queries a second
 
