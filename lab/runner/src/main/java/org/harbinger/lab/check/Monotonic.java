@@ -109,9 +109,9 @@ final class Monotonic {
         }
     }
 
-    /** When the contact with some number was made; 0 if there was none, as for an uplink. */
+    /** When the contact with some number was first made; 0 if there was none, as for an uplink. */
     long contactMillis(int sensor, long seq) {
-        LoggedContact contact = readings.find(sensor, seq);
+        LoggedContact contact = readings.findFirst(sensor, seq);
         return contact == null ? 0 : contact.timeMillis();
     }
 
