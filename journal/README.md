@@ -56,6 +56,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [relaying](relaying.md): A server that lacks a query's data hands the whole query to one that has it. It gets rows back, which proved cheaper than finished JSON.
 - [shapes](shapes.md): Polygons use JTS, and routes use an index of our own. Shapes with many points run on separate threads, so they do not hold up other searches.
 - [watches](watches.md): Nearby watches share one repeated search, which returns only what has changed. That met the targets for delay and bytes, but took more CPU than polling.
+- [cost-of-watches](cost-of-watches.md): Watches stopped offering reads to full gateways, and are charged what they cost. The limit on connections falls on the caller that holds the most.
 - [client-labels](client-labels.md): The clients now apply the kind's age limit when a verification runs out, and no longer show a moved sensor's new reading at its old place.
 
 ## Query speed
@@ -87,6 +88,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [request-memory](request-memory.md): All requests draw on one budget of bytes, a quarter of the heap, in place of separate limits that multiplied.
 - [clients](clients.md): The Java client uses HTTP/2, and all its retries share one budget, so that it does not make an overload worse. **Partly replaced** by [hedging](hedging.md) and [reads-without-a-leader](reads-without-a-leader.md).
 - [collapse](collapse.md): A stall outlived its cause because the client sent more searches than it could read answers. It now paces itself, and servers no longer take a short burst for an overload. **Partly replaced** by [http-fixed-cost](http-fixed-cost.md), for refusals.
+- [hidden-queues](hidden-queues.md): Two changes served a flood better on one core, gained nothing in the whole city, and were taken back.
 - [failover](failover.md): A stopping server hands over its groups first, and a restarted one gets its traffic back gradually. **Partly replaced** by [reads-without-a-leader](reads-without-a-leader.md), which removed its rules for waiting on a silent leader.
 - [hedging](hedging.md): A client asks a second server once a request is late by the latency that it has measured. In one run, no search through our clients then failed after a kill, a cut or a pause.
 
@@ -176,6 +178,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [upgrade-to-0.2.0](upgrade-to-0.2.0.md): Real clusters of both earlier releases came through the upgrade to 0.2.0 with every sensor and acknowledged write.
 - [tests-that-met](tests-that-met.md): Four tests failed when separate fixes were merged. One showed a bug, and three were wrong and were replaced.
 - [changed-tests](changed-tests.md): A review of the tests that changed after 0.2.0. Several had become weaker, and it says which of those have been mended.
+- [reading-the-manual](reading-the-manual.md): Two checks did the manual's jobs from its pages alone, the second with the release archive. It lists what they stumbled on.
+- [upgrade-to-0.3.0](upgrade-to-0.3.0.md): Nine real clusters of the three earlier releases were stopped during splits and upgraded. None lost anything, and their replicas agreed.
 
 ## Figures of releases
 
@@ -184,6 +188,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [cost-of-the-fixes](cost-of-the-fixes.md): The fixes that went into 0.2.0 cost 18% in speed, which was not traced to any one of them.
 - [speed-beside-0.2.0](speed-beside-0.2.0.md): The first changes after 0.2.0 answered 26% more queries for each core-second, with the same latency.
 - [whole-replays](whole-replays.md): The figures for contacts in 0.3.0, on unseen seeds and at full size. The storm that had met its target in a fifth of the city missed it in the whole.
+- [speed-of-0.3.0](speed-of-0.3.0.md): Three servers held 20,000 queries a second within the bounds, at 0.82 times Lucene's queries for each core. Four of the six planned runs did not finish.
+- [earlier-timings](earlier-timings.md): The timings that the manual gave before 0.3.0, with their methods.
 
 ## Old names
 
