@@ -244,6 +244,23 @@ So P52 breaks where cold servers under load have about a core each or less, as f
 We had blamed the time that `nft` takes to make a cut. That was 35 and 96 ms in the trial, and the check allowed 2 s. But ending a cut took 94 and 132 ms, and the check allowed 100 ms.
 One of the lengths of a cut in `mix` is 3 s, which is when run 26's two statuses came. So that cut had very likely just ended. A cut now records when it was certainly in force, and the check allows it no 2 s.
 
+## The last runs before 0.3.0
+
+An independent check made these runs, with new seeds, recorded traces, `--races` and `--fleet`. It changed neither the driver nor the checker.
+Each run had six cores of a 32-core machine that did other work, some of it on the same cores. The records of the runs between run 41 and these are lost.
+
+| Run | Commit | Seed | Servers | Plan | Minutes | Idle | Load average | Faults | Writes | Contacts | Promises | Cases | Broken |
+|--:|---|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 42 | b229bcd2 | 9501 | 3 | `each,calm:60,leases:30,mix:100,recovery,restore` | 19 | 18% | 28 to 76 | 86 | 19,331 | 38,475 | 92 | 12,709,771 | P52 (8) |
+
+| Run | Promise | Seen | Traced to |
+|--:|---|---|---|
+| 42 | P52 | Of 644 pages, eight got a 503 within 0.3 s, 30 s after a kill of all. One server was "too held up to check keys". | [A cold start without enough CPU](#p52-a-cold-start-follows-the-cpu). The cores were 1% idle, at a load average of 60. |
+
+| Run | Not exercised, besides P3, P31, P41, P65 to P68, P72, P90 and P116 to P118 |
+|--:|---|
+| 42 | P34, P38, P49, P53, P59, P62, P78, P84, P85, P95, P105, P107, P113, P115 |
+
 ## What earlier checks saw once
 
 These are the worst figures of runs 1 to 5. Runs 6 and 7 exceeded none of them, but for a SIGTERM of 6.8 s.
