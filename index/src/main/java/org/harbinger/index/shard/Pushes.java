@@ -157,11 +157,16 @@ final class Pushes {
 
     /** Its arrival bounds the date of a push whose clock is ahead. Two that arrive together still keep their order. */
     private static long dateOf(ShardState state, int slot, Push push) {
-        long knownMillis = Math.max(
-                state.contents.forecaster().lastReadMillis(slot),
-                state.table.outOfServiceTime(slot).earliestMillis());
+        long knownMillis = knownMillis(state, slot);
         long arrivedMillis = push.getTakenAtMs() - push.getAheadMs();
         return knownMillis <= state.uplinks.lastMillis(slot) ? Math.max(arrivedMillis, knownMillis + 1) : arrivedMillis;
+    }
+
+    /** The date of the sensor's newest value or "out of service". */
+    static long knownMillis(ShardState state, int slot) {
+        return Math.max(
+                state.contents.forecaster().lastReadMillis(slot),
+                state.table.outOfServiceTime(slot).earliestMillis());
     }
 
     /** Whether the newest that is known of the sensor has this push's time, and says something else. */
@@ -186,7 +191,7 @@ final class Pushes {
 
     /** Takes an observation that has no number of its own, and says whether it was the newest. */
     static boolean take(ShardState state, int slot, Observation seen, Use use) {
-        if (seen.source() == Source.PUSHED && yieldsToReport(state, slot, seen)) {
+        if (seen.source() == Source.PUSHED && ReportOrder.holdsBack(state, slot, seen)) {
             return false;
         }
         if (seen.isOutOfService()) {
@@ -212,27 +217,6 @@ final class Pushes {
             Observations.storeReading(state, slot, seen.value(), nextSeq(state, slot), seen.dateMillis(), 0);
         }
         return true;
-    }
-
-    /**
-     * Says whether a push must give way to the sensor's last report, which was made seconds after its reading's cautious date. If the
-     * gateway was unsure of the report's age, nothing may show which came first.
-     */
-    private static boolean yieldsToReport(ShardState state, int slot, Observation seen) {
-        long earliestMillis = Observations.readingMillis(state, slot, seen) + Observations.SLOWEST_RADIO_MILLIS;
-        HeldArm arm = state.arms.get(slot);
-        if (arm == null || !arm.byReport()) {
-            return state.table.seq(slot) > state.highestSeq(slot) && seen.dateMillis() <= earliestMillis;
-        }
-        if (seen.dateMillis() > arm.wordMillis()) {
-            return false;
-        }
-        boolean unordered = seen.dateMillis() > earliestMillis;
-        boolean differs = seen.value() != state.table.value(slot);
-        if (unordered && differs) {
-            trustNeither(state, slot);
-        }
-        return !unordered || differs;
     }
 
     /** Leaves a sensor unchecked until its next value, since two that differ may have come in either order. */

@@ -96,6 +96,9 @@ public final class Readings {
         if (seen != null && isOvertaken(state, slot, seen)) {
             return false;
         }
+        if (seen != null) {
+            ReportOrder.note(state, slot, report, seen);
+        }
         if (seen == null || seen.isOutOfService()) {
             miss(state.table, slot, seen);
             return false;
@@ -124,8 +127,10 @@ public final class Readings {
     /** Takes a report whose number a push has passed, if it is surely later than all that is known. */
     static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
         Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
-        if (seen != null) {
-            Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE);
+        if (seen != null
+                && !ReportOrder.isRepeat(state, slot, report)
+                && Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE)) {
+            ReportOrder.note(state, slot, report, seen);
         }
     }
 

@@ -15,6 +15,7 @@ import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
+import org.harbinger.index.shard.wire.LastReport;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
@@ -87,6 +88,10 @@ record SensorRows(
                     .setLastMs(schedule.lastMillis())
                     .setPeriodMs(schedule.periodMillis())
                     .setTrust(schedule.trust());
+        }
+        LastReport report = pushNumbers.lastReport(slot);
+        if (report != null) {
+            carried.getPushedBuilder().setReport(report);
         }
         if (locationEpochs.has(slot)) {
             carried.setStay(locationEpochs.get(slot));

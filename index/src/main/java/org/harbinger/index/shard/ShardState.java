@@ -238,6 +238,7 @@ public final class ShardState {
         }
         pushNumbers.setWaiting(
                 slot, sameKind && pushed.getWaiting() && !carried.getModel().isEmpty());
+        pushNumbers.setLastReport(slot, sameKind && pushed.hasReport() ? pushed.getReport() : null);
         uplinks.set(slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust()));
     }
 
@@ -284,6 +285,7 @@ public final class ShardState {
 
     void keepOnlyHabits(int slot) {
         pushNumbers.setWaiting(slot, false);
+        pushNumbers.setLastReport(slot, null);
         Forecaster forecaster = contents.forecaster();
         forecaster.importModel(slot, Habits.alone(contents.kind(), forecaster.exportModel(slot)));
     }
@@ -319,6 +321,7 @@ public final class ShardState {
         table.remove(slot, change);
         locationEpochs.forget(slot);
         pushNumbers.setWaiting(slot, false);
+        pushNumbers.setLastReport(slot, null);
         contents.forecaster().remove(slot);
     }
 

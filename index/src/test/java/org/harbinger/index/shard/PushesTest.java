@@ -33,6 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One dock's pushes, among its probes and reports. */
@@ -211,12 +212,12 @@ class PushesTest {
         }
         report(close(seq + 1, 20).setDoubtMs(30_000));
         push(4, -1_000);
-        assertThat(state.contents.search().evidence().atMillis(slot())).isEqualTo(Long.MIN_VALUE);
+        assertThat(evidenceMillis()).isEqualTo(Long.MIN_VALUE);
 
         nowMillis += 1_000;
         push(5, 0);
 
-        assertThat(state.contents.search().evidence().atMillis(slot())).isEqualTo(nowMillis);
+        assertThat(evidenceMillis()).isEqualTo(nowMillis);
     }
 
     /** With the old reading's tick and the push's age, the planner would take the budget for spent for ever. */
@@ -269,6 +270,89 @@ class PushesTest {
         report(seq + 1, 20);
 
         assertShown(20, seq + 65);
+    }
+
+    @Test
+    void aReportOfAnArmThatWasGivenUpOutlastsAPushFromJustBeforeIt() {
+        long seq = arm();
+        state.distrustArm(slot());
+        push(4, 0);
+        nowMillis += 60_000;
+        report(seq + 1, 20);
+
+        push(5, -6_000);
+
+        assertShown(20, seq + 65);
+    }
+
+    @Test
+    void aReportOfAnArmThatIsNotOnRecordOutlastsAnEarlierPushAcrossASnapshot() {
+        long seq = passedArm();
+        state.arms.set(slot(), null);
+        report(seq + 1, 20);
+        Carried before = carried();
+        state = ShardImage.capture(state).get().toState(new SplittableRandom(1), 0);
+        assertThat(carried()).isEqualTo(before);
+
+        assertThat(push(5, -6_000)).isEqualTo(PUSH_FATE_KNOWN);
+        assertThat(push(OUT, -5_000)).isEqualTo(PUSH_FATE_KNOWN);
+        assertShown(20, seq + 65);
+
+        nowMillis += 1;
+        push(6, 0);
+        assertShown(6, seq + 66);
+    }
+
+    @Test
+    void aPassedReportThatMayBeBeforeOrAfterAPushLeavesNoEvidenceEvenIfItIsRepeated() {
+        long seq = passedArm();
+        report(close(seq + 1, 20).setDoubtMs(30_000));
+
+        push(5, -6_000);
+        nowMillis += 50;
+        report(close(seq + 1, 20).setDoubtMs(30_000));
+
+        assertThat(evidenceMillis()).isEqualTo(Long.MIN_VALUE);
+        push(6, 0);
+        assertThat(evidenceMillis()).isEqualTo(nowMillis);
+    }
+
+    @Test
+    void aPushThatDisputesAReportLeavesALaterReadAlone() {
+        report(close(passedArm() + 1, 20).setDoubtMs(30_000));
+        nowMillis += 600_000;
+        answer(charge(), 9);
+
+        assertThat(push(5, -606_000)).isEqualTo(PUSH_FATE_KNOWN);
+
+        assertThat(evidenceMillis()).isEqualTo(nowMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 30000", "true, 0", "true, 30000"})
+    void aReportedOutOfServiceOutlastsAPushFromJustBeforeIt(boolean passed, int doubtMillis) {
+        push(3, -1_000);
+        long seq = passed ? passedArm() : arm();
+        cross(close(seq + 1, 0).setEnding(Ending.ENDING_OUT_OF_SERVICE).setDoubtMs(doubtMillis));
+
+        push(5, -6_000);
+
+        assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isTrue();
+        assertThat(table().outOfServiceTime(slot()).isDated()).isEqualTo(doubtMillis == 0);
+        nowMillis += 1;
+        push(6, 0);
+        assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isFalse();
+    }
+
+    @Test
+    void aPassedReportFromAClockThatWasAheadBlocksNothing() {
+        long seq = passedArm();
+        report(seq + 1, 20);
+        nowMillis -= 300_000;
+
+        push(5, 0);
+
+        assertShown(5, seq + 66);
     }
 
     @Test
@@ -387,6 +471,19 @@ class PushesTest {
         return seq;
     }
 
+    /** An arm that was given up, and whose numbers a push passed a minute ago. */
+    private long passedArm() {
+        long seq = arm();
+        state.distrustArm(slot());
+        push(4, 0);
+        nowMillis += 60_000;
+        return seq;
+    }
+
+    private long evidenceMillis() {
+        return state.contents.search().evidence().atMillis(slot());
+    }
+
     private void answer(long seq, double value) {
         contacts(Contacts.newBuilder().addCloses(close(seq, value)));
     }
@@ -396,11 +493,13 @@ class PushesTest {
     }
 
     private void report(Close.Builder report) {
+        cross(report.setEnding(Ending.ENDING_STALE_READING));
+    }
+
+    private void cross(Close.Builder report) {
         contacts(Contacts.newBuilder()
                 .addCrossings(Crossing.newBuilder()
-                        .setReport(report.setEnding(Ending.ENDING_STALE_READING)
-                                .setAgeMs(0)
-                                .setHeld(Held.HELD_ARMED))
+                        .setReport(report.setAgeMs(0).setHeld(Held.HELD_ARMED))
                         .setGateway("g")
                         .setCell(table().cell(slot()))
                         .setHeardAtMs(nowMillis)));
