@@ -15,8 +15,11 @@ public interface StateMachine {
     /** Applies a command that is fsynced on a majority. Indexes rise, with gaps. The result goes to the proposer. */
     ByteString apply(long index, ByteString command);
 
-    /** What the leader logs for a command that has reached it, which may have been on its way for any time. */
-    default ByteString beforeLogging(ByteString command) {
+    /**
+     * What the leader logs for a command that has reached it, which may have been on its way for any time. Nothing else is logged in
+     * between. Null refuses the command as {@code BUSY}, so that its sender tries again.
+     */
+    default @Nullable ByteString beforeLogging(ByteString command) {
         return command;
     }
 

@@ -21,6 +21,7 @@ import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
 import org.harbinger.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the readings that sensors send by themselves. They cost no budget, and never verify.
@@ -68,15 +69,23 @@ final class Pushes {
     /**
      * For the leader: gives its own time to an entry of pushes that was held up on its way. By its sender's time, the readings that were
      * saved meanwhile would be in the future. They would count as misdated, and its older ones would replace them.
+     *
+     * @return null if the entry must wait, because the leader is unsure of the time
      */
-    static ByteString redatedIfLate(ByteString bytes, Clock clock) {
-        if (!bytes.startsWith(OBSERVE_TAG) || !clock.givesAges()) {
+    static @Nullable ByteString redatedIfLate(ByteString bytes, Clock clock) {
+        if (!bytes.startsWith(OBSERVE_TAG)) {
             return bytes;
         }
         Command command = Futures.parse(Command.parser(), bytes);
         Observe observe = command.getObserve();
+        if (observe.getPushesCount() == 0) {
+            return bytes;
+        }
         long nowMillis = clock.wallMillis();
-        if (observe.getPushesCount() == 0 || nowMillis - observe.getAtMs() <= LATE_MILLIS) {
+        if (!clock.givesAges()) {
+            return null;
+        }
+        if (nowMillis - observe.getAtMs() <= LATE_MILLIS) {
             return bytes;
         }
         return command.toBuilder()

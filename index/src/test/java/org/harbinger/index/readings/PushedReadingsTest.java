@@ -15,13 +15,19 @@ import org.harbinger.api.Label;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.cluster.Group;
 import org.harbinger.index.IndexNode;
+import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.Push;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +79,47 @@ class PushedReadingsTest {
 
             assertThat(cluster.await(other.registry().get("d")).reading().value())
                     .isEqualTo(9);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300, 0, 300})
+    void anEntryThatWasHeldUpReplacesNoNewerPushAsTheLeadersClockLeaps(int leapSeconds) {
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        cluster.settle();
+        long sentMillis = cluster.sim.nowMillis();
+        Observe.Builder held = Observe.newBuilder()
+                .setAtMs(sentMillis)
+                .addPushes(Push.newBuilder().setId("d").setValue(3).setTakenAtMs(sentMillis));
+        cluster.runSeconds(20);
+        push("d", 9);
+        String leader = shard("s0").leader();
+
+        cluster.machine(leader).clock().jump(Duration.ofSeconds(leapSeconds));
+        var _ = shard(leader)
+                .propose(Command.newBuilder().setObserve(held).build().toByteString());
+        cluster.runSeconds(5);
+
+        assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isEqualTo(9);
+    }
+
+    @Test
+    void aPushThatMeetsALeaderUnsureOfTheTimeIsSavedOnceItIsSure() {
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+
+        // Each round makes the clock leap at a later step of the push.
+        for (int round = 0; round < 20; round++) {
+            cluster.settle();
+            cluster.runSeconds(5);
+            String leader = shard("s0").leader();
+            IndexNode other = cluster.node(leader.equals("s0") ? "s1" : "s0");
+            var pushed = other.registry().push(List.of(PushedReading.of("d", round, cluster.sim.nowMillis())), "");
+            cluster.sim.runFor(Duration.ofNanos(100_000L * round));
+            cluster.machine(leader).clock().jump(Duration.ofSeconds(round % 2 == 0 ? -300 : 300));
+
+            assertThat(cluster.await(pushed).created()).isOne();
+            assertThat(cluster.await(other.registry().get("d")).reading().value())
+                    .isEqualTo(round);
         }
     }
 
@@ -227,6 +274,14 @@ class PushedReadingsTest {
         cluster.runSeconds(1);
         return cluster.await(
                 cluster.registry().push(List.of(PushedReading.of(id, value, cluster.sim.nowMillis())), ""));
+    }
+
+    private Group shard(String server) {
+        return ShardReplicas.groups(cluster, server).stream()
+                .filter(group -> group.machine() instanceof ShardMachine shard
+                        && shard.info().getSensors() > 0)
+                .findFirst()
+                .orElseThrow();
     }
 
     private Label label() {
