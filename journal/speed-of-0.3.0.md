@@ -26,3 +26,13 @@ Of 7,078,956 queries, 137,230 failed and none was incomplete. The no-wait p99 of
 
 The servers used 5.1, 6.8, 8.7 and 10.8 cores at 12,000, 20,000, 30,000 and 40,000 queries a second. A line through those gives 0.21 cores for each 1,000 a second, and 2.6 for the two million sensors.
 The bounds held with 1.8 times the cores that were used, and not with 1.4. We kept the headroom of 2.5, since this is one run with no fault.
+
+## Beside 0.2.0, again
+
+Later, 0.2.0 and b229bcd2 ran in turn on an idle machine with the new seed 91307, three times each, and all six runs finished. [The results](../docs/results/speed.md#beside-020) have them.
+The cores waited for their host for 1.3 to 8.2 s in a run. Only our runs went on with `--then 20000:20,30000:20`.
+
+- At 20,000 a second a core-second gave 3,136, 3,333 and 3,171 queries. That is 6% to 13% above the single run that we compare with Lucene, so that comparison is no more exact than this. Lucene was not run again.
+- 30,000 a second kept the bound in one run of three. We did not trace the 164 ms of the worst.
+- The gain of 27% is about what [the first changes](speed-beside-0.2.0.md) had already given. So at 12,000 a second, all later work together halved the latency and left the CPU nearly where it was.
+- Every run passed `abstaining`, `calibration` and `verification`. `tails` passed in two of ours and none of 0.2.0's. We did not keep the reasons; earlier runs this short had too few cases.
