@@ -23,4 +23,5 @@ If the two differ and may have come in either order, the sensor is `unchecked` u
 **Limits.**
 
 - A report from before a sensor's first push is not kept. So that one push can still undo an "out of service" that was reported just after it was taken.
+  This is open, and `aReportedOutOfServiceOutlastsTheSensorsFirstPushFromJustBeforeIt` is expected to fail. Keeping every sensor's report would change snapshots, so it would have to wait for the cluster version.
 - If the push arrives first, a passed report that was made within 10 s of it, plus the doubt, is dropped as if the radio had lost it. The push stays, with its true age.

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One dock's pushes, among its probes and reports. */
 @Tag("fast")
@@ -342,6 +343,16 @@ class PushesTest {
         nowMillis += 1;
         push(6, 0);
         assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/push-replaces-passed-report.md", withExceptions = AssertionError.class)
+    void aReportedOutOfServiceOutlastsTheSensorsFirstPushFromJustBeforeIt() {
+        cross(close(arm() + 1, 0).setEnding(Ending.ENDING_OUT_OF_SERVICE));
+
+        push(5, -6_000);
+
+        assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isTrue();
     }
 
     @Test
