@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
@@ -11,6 +12,7 @@ import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers stop on machines that stay up, and their wall clocks are set meanwhile. */
 class ClockAcrossRestartTest {
@@ -81,6 +83,62 @@ class ClockAcrossRestartTest {
         restart(cluster, 0, 300);
 
         restart(cluster, 0, -300);
+
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+    }
+
+    /** The time that s0 saved is still two hours ahead, and s2 is too late for the others' first round. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/restart-revives-wrong-time.md", withExceptions = AssertionError.class)
+    void shouldKeepAgesTrueWhenAServerThatOnceStartedAheadRestartsBesideOneOther() {
+        TestCluster cluster = new TestCluster(1, 3);
+        List<String> servers = cluster.running();
+        cluster.await(cluster.registry().put(new Sensor("d", TestCluster.KIND, "north", 51.5, -0.12, "", 0, 0, false)));
+        cluster.settle();
+        cluster.machine("s0").crash();
+        cluster.machine("s0").clock().jump(Duration.ofHours(2));
+        cluster.start("s0");
+        cluster.runSeconds(61);
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 7, cluster.sim.nowMillis())), ""));
+        cluster.machine("s0").clock().jump(Duration.ofHours(-2));
+
+        servers.forEach(server -> cluster.machine(server).crash());
+        List.of("s0", "s1").forEach(cluster::start);
+        cluster.sim.runFor(Duration.ofMillis(500));
+        cluster.start("s2");
+
+        for (int look = 0; look < 100; look++) {
+            cluster.sim.runFor(Duration.ofMillis(50));
+            for (String server : servers) {
+                Rows rows = cluster.search(server, TestCluster.everything().withThresholds(0.9, 0))
+                        .rows();
+                if (rows.size() > 0) {
+                    assertThat(rows.ageSeconds(0))
+                            .as("look %d on %s", look, server)
+                            .isLessThan(60);
+                }
+            }
+        }
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 8, cluster.sim.nowMillis())), ""));
+        cluster.runSeconds(10);
+        assertThat(age(cluster)).isBetween(9, 11);
+    }
+
+    /** To s0 and s1 this looks like the case above, but here the time that s0 saved is the true one. The shard's leader is s1. */
+    @Test
+    void shouldDropTheDatesWhenTheOtherServerRebootsAsFarBehind() {
+        TestCluster cluster = withOneReading(3);
+        cluster.runSeconds(200);
+        List.of("s0", "s2").forEach(server -> cluster.machine(server).crash());
+        cluster.machine("s1").losePower();
+
+        for (String server : List.of("s0", "s1")) {
+            cluster.machine(server).clock().jump(Duration.ofMinutes(-1));
+            cluster.start(server);
+        }
+        cluster.sim.runFor(Duration.ofMillis(500));
+        cluster.start("s2");
+        cluster.runSeconds(10);
 
         assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
     }
