@@ -1,4 +1,4 @@
-# Just after a clock step, a predicted match had no age
+# Just after a clock step, a predicted match had no age (fixed)
 
 **How it showed.** Burn seed 15880013, on b229bcd2, failed the check of labels five times: predicted matches had no `age_s`.
 
@@ -11,8 +11,8 @@ It takes a step on a follower. A step on the leader ends the verification, which
 | Option | Verdict |
 |---|---|
 | Make a row with no age unchecked when it runs out | Counts, watches and every client would need the rule, and the row's age is in fact known. |
-| **While a reading can verify, let its tick stand in for a wall clock that is of no use** | Tried in `Verdicts`, and not yet merged. The push came after the reading, so the age is at most 5 s too old, and never too young. The limit on the forecast applies by that age. |
+| **While a reading can verify, let its tick stand in for a wall clock that is of no use** | Built, in `Verdicts`. The push came after the reading, so the age is at most 5 s too old, and never too young. The limit on the forecast applies by that age. |
 
-**How long.** While the time is in doubt, which is about 200 ms if another server answers.
+**Test.** All four cases of `AgeAfterClockStepTest` fail without the fix. `ServiceOddsTest` has a case for the limit. The seed passes on b229bcd2 with this change alone.
 
-**Test.** `AgeAfterClockStepTest` is expected to fail. With the second option it passes, as does the seed on b229bcd2.
+**Cost.** One comparison for each row off the fast path, not measured. Nothing that is stored or sent changes its format.

@@ -166,16 +166,17 @@ final class Verdicts {
     private long ageMillis(int n) {
         // From long ago every date is in the future, and so gives no age.
         long nowMillis = scope.timeInDoubt ? -EvidenceAge.UNKNOWN_MILLIS : scope.time.nowMillis();
-        // The reading's tick does not date evidence that is newer than the reading.
-        long sentTick = batch.readMillis[n] > sensors.takenAtMillis(n) ? 0 : sensors.sentTickMillis(n);
+        // The reading's tick does not date newer evidence, but while the reading can verify it is a close bound.
+        boolean tickApplies = batch.readMillis[n] <= sensors.takenAtMillis(n) || isNewEnoughToVerify(n);
+        long sentTick = tickApplies ? sensors.sentTickMillis(n) : 0;
         return EvidenceAge.ageMillis(batch.readMillis[n], nowMillis, sentTick, timestamp);
     }
 
     /** Whether the leader's clock shows a reading of a moment ago, which the forecast missed because it went by the wall clock. */
     private boolean isYoungOnlyByTick(int n, long ageMillis) {
         return ageMillis <= ServiceOdds.MOMENT_MILLIS
-                && Math.abs(scope.time.nowMillis() - batch.readMillis[n]) > ageMillis + EvidenceAge.SKEW_MILLIS
-                && batch.readMillis[n] == sensors.takenAtMillis(n)
+                && Math.abs(scope.time.nowMillis() - sensors.takenAtMillis(n)) > ageMillis + EvidenceAge.SKEW_MILLIS
+                && (batch.readMillis[n] == sensors.takenAtMillis(n) || isNewEnoughToVerify(n))
                 && !sensors.has(n, SensorTable.OUT_OF_SERVICE)
                 && scope.time.isNow();
     }

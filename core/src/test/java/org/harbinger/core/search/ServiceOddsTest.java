@@ -23,6 +23,7 @@ class ServiceOddsTest implements ShardSearch.Odds {
     private final SensorTable table = new SensorTable(0);
     private final int slot = table.add(Sensor.of("d", "k", "g", 0, 0), 1);
     private final ShardSearch search = new ShardSearch(table, new ServiceOdds(table, this, _ -> 12));
+    private long lastReadMillis = READ_MILLIS;
 
     ServiceOddsTest() {
         table.setReading(slot, 12, 1, READ_MILLIS, 0);
@@ -65,6 +66,14 @@ class ServiceOddsTest implements ShardSearch.Odds {
     }
 
     @Test
+    void norDoesItWhileAPushWaitsBehindTheReading() {
+        table.setFlag(slot, SensorTable.PUSH_WAITING, true);
+        lastReadMillis = READ_MILLIS + 1_000;
+
+        aWrongWallClockMakesNoForecastSureAgainstAReading(86_400_000, 3, 0.49f);
+    }
+
+    @Test
     void aPushThatHasYetToBeShownHoldsTheForecastInThePlaceOfTheReading() {
         table.setReading(slot, 25, 1, READ_MILLIS - 1_000, 0);
         table.setFlag(slot, SensorTable.PUSH_WAITING, true);
@@ -96,7 +105,7 @@ class ServiceOddsTest implements ShardSearch.Odds {
 
     @Override
     public long lastReadMillis(int slot) {
-        return READ_MILLIS;
+        return lastReadMillis;
     }
 
     @Override

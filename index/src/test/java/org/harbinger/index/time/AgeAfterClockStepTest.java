@@ -12,16 +12,17 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower's wall clock steps while a push waits behind a reading of the same value that still verifies. */
 class AgeAfterClockStepTest {
     private static final Query FIVE_OR_MORE = TestCluster.everything().withThresholds(0.5, 0);
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/predicted-without-age.md", withExceptions = AssertionError.class)
-    void shouldGiveAnAgeToAVerifiedMatchThatTurnsPredicted() {
-        Rows rows = searchAfterStep(7, Duration.ofHours(1));
+    @ParameterizedTest
+    @ValueSource(ints = {3, 3_600, -3_600})
+    void shouldGiveAnAgeToAVerifiedMatchThatTurnsPredicted(int stepSeconds) {
+        Rows rows = searchAfterStep(7, Duration.ofSeconds(stepSeconds));
         assertThat(rows.label(0)).isEqualTo(Label.VERIFIED_MATCH);
 
         rows.demoteIfExpired(0, FIVE_OR_MORE, 3_600, rows.verifiedUntilNanos(0));
@@ -31,7 +32,6 @@ class AgeAfterClockStepTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/predicted-without-age.md", withExceptions = AssertionError.class)
     void shouldPredictNoMatchAgainstTheReading() {
         Rows rows = searchAfterStep(4, Duration.ofDays(14));
 
