@@ -21,6 +21,11 @@ record Agreement(int asked, List<Answer> answers) {
         boolean keeps(long lead) {
             return !mayBeBehind && isNear(own, lead);
         }
+
+        /** Whether its wall clock has left its own time for this one. */
+        boolean wasSetTo(long lead) {
+            return isNear(wall, lead) && !isNear(wall, own);
+        }
     }
 
     /** {@code confirmed} if most servers keep it, or did when they last answered. */
@@ -61,6 +66,11 @@ record Agreement(int asked, List<Answer> answers) {
                 && (count(keptIt) > 0 || (wall > own && isMost(1 + count(shows))));
     }
 
+    /** Whether a time has no majority, and another server kept a later one, which may have been the true one. */
+    boolean disputes(Choice time) {
+        return !time.confirmed && count(answer -> !answer.mayBeBehind && answer.own - time.lead >= APART_MILLIS) > 0;
+    }
+
     /** Whether every server that answered keeps this time. */
     boolean allKeep(long lead) {
         return answers.stream().allMatch(answer -> answer.keeps(lead));
@@ -92,7 +102,18 @@ record Agreement(int asked, List<Answer> answers) {
         return Stream.concat(Stream.of(before), theirs)
                 .filter(time -> time.confirmed && isMost(near(time.lead, leads) + silent))
                 .findFirst()
-                .orElse(new Choice(leads.getFirst(), false));
+                .orElse(new Choice(latestLasting(own), false));
+    }
+
+    /**
+     * The latest time that is not about to be dropped. A server whose wall clock shows our time {@linkplain #confirmsWall takes that}
+     * when it hears us, and we would be left alone with its old one. See journal/bugs/restart-revives-wrong-time.md.
+     */
+    private long latestLasting(long own) {
+        return answers.stream()
+                .filter(answer -> !answer.mayBeBehind && !answer.wasSetTo(own))
+                .mapToLong(Answer::own)
+                .reduce(own, Math::max);
     }
 
     private static long near(long lead, List<Long> leads) {

@@ -109,8 +109,8 @@ public final class ServerClock implements Clock {
     }
 
     /**
-     * Whether its wall clock has just stepped back with nobody to say what suspend that hid. Earlier dates are then of no use, and this
-     * lasts long enough for leaders to drop them.
+     * Whether its wall clock has just stepped back with nobody to say what suspend that hid, or another server's has with no majority
+     * to say which time is true. Earlier dates are then of no use, and this lasts long enough for leaders to drop them.
      */
     public boolean hasJustLostTrack() {
         OptionalLong lost = lostTrackNanos;
@@ -244,7 +244,7 @@ public final class ServerClock implements Clock {
         boolean ownStands = Agreement.isNear(own, time.lead());
         boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
         boolean steppedBack = doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS;
-        if (setBackAlone || (steppedBack && !others.hasWitness(lostTracks))) {
+        if (setBackAlone || others.disputes(time) || (steppedBack && !others.hasWitness(lostTracks))) {
             lostTrackNanos = OptionalLong.of(system.monotonicNanos());
             lostTracks = Math.max(lostTracks + 1, heard.mostLostTracks());
         } else {

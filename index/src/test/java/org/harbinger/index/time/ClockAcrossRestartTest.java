@@ -12,7 +12,6 @@ import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers stop on machines that stay up, and their wall clocks are set meanwhile. */
 class ClockAcrossRestartTest {
@@ -88,10 +87,10 @@ class ClockAcrossRestartTest {
     }
 
     /** The time that s0 saved is still two hours ahead, and s2 is too late for the others' first round. */
-    @Test
-    @ExpectedToFail(value = "journal/bugs/restart-revives-wrong-time.md", withExceptions = AssertionError.class)
-    void shouldKeepAgesTrueWhenAServerThatOnceStartedAheadRestartsBesideOneOther() {
-        TestCluster cluster = new TestCluster(1, 3);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void shouldKeepAgesTrueWhenAServerThatOnceStartedAheadRestartsBesideOneOther(long seed) {
+        TestCluster cluster = new TestCluster(seed, 3);
         List<String> servers = cluster.running();
         cluster.await(cluster.registry().put(new Sensor("d", TestCluster.KIND, "north", 51.5, -0.12, "", 0, 0, false)));
         cluster.settle();
