@@ -46,7 +46,7 @@ They come with the limit on connections. We flooded one server of 400 MB, whose 
 The busy loops closed the abandoned ones late, so open files reached the limit after 7 s and then mostly stayed there. `ConnectionLimiter` then closes the idlest, whoever they belong to.
 A keyed app lost 2% of its answers, and 13 of 29 operator's writes on new connections got no reply. With 1,500 MB, open files came near that server's limit of 15,000, and there were resets too. Run 2's overload used 64 connections, and its other clients saw none.
 
-**This is not fixed.** A connection counts as idle while its request lies unread in the socket, and its loop does not look again before closing it. The limiter should look again, and should take first from the caller with the most connections.
+**This is partly fixed.** A connection counts as idle while its request lies unread in the socket, and its loop does not look again before closing it. It now [takes first from the caller with the most](cost-of-watches.md), but still does not look again.
 
 ## Read, but not tested by themselves
 

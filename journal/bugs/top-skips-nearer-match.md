@@ -21,5 +21,6 @@ With a slow radio, it would also replace near matches with very distant ones.
 
 With the fix, 3 of 1,200 runs on 400 seeds fail, all on the rule for a lone late match. Two are those in the table. In the third, seed 1018, the likeliest sensor keeps its place though another is late too.
 `Round` had dropped the other while it merged the second look's rows. So that rule is only approximate across shards, where the scan holds it exactly.
+Seed 1018 led to [another way to skip a verified match](top-skips-behind-late-match.md).
 
 **Cost.** One more look for the searches that meet the case. We did not time it, or repeat the replays.

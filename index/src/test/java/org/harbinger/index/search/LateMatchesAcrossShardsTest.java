@@ -17,21 +17,36 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most sensors are likely matches that a wait of 1 ms cannot read, so shards fill their parts with late matches. */
 @Tag("fast")
 class LateMatchesAcrossShardsTest {
-    private static final int LIMIT = 2;
-
     private final TestCluster cluster = new TestCluster(1, 3);
 
     @Test
     void topSkipsNoVerifiedMatchThatIsNearerThanOneThatItLists() {
+        assertNoneIsSkipped(0, 2);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/top-skips-behind-late-match.md")
+    void norDoesItWhenPartsAreMergedBeforeASecondLateMatchArrives() {
+        assertNoneIsSkipped(0, 3);
+    }
+
+    @Test
+    void norDoesItWhenTheShardAtTheCentreHasOnlyOneLateMatch() {
+        assertNoneIsSkipped(20, 2);
+    }
+
+    private void assertNoneIsSkipped(int firstVerified, int limit) {
         List<Sensor> sensors = cluster.register(200);
         cluster.settle();
         sensors.forEach(cluster::demand);
         cluster.runSeconds(20);
         sensors.stream()
+                .skip(firstVerified)
                 .limit(20)
                 .map(sensor -> cluster.startSearch("s0", verifying(sensor)))
                 .toList()
@@ -40,11 +55,11 @@ class LateMatchesAcrossShardsTest {
         int verifiedRows = 0;
         for (Sensor centre : sensors) {
             Area area = new Area.Circle(centre.lat(), centre.lon(), 50_000);
-            Rows top = search(query(area, Mode.TOP).withLimit(LIMIT));
+            Rows top = search(query(area, Mode.TOP).withLimit(limit));
             List<String> listed = verifiedByDistance(top);
             List<String> all = verifiedByDistance(search(query(area, Mode.RELIABLE)));
 
-            assertThat(top.size()).as("around %s", centre.id()).isEqualTo(LIMIT);
+            assertThat(top.size()).as("around %s", centre.id()).isEqualTo(limit);
             assertThat(listed).as("around %s", centre.id()).isEqualTo(all.subList(0, listed.size()));
             verifiedRows += listed.size();
         }

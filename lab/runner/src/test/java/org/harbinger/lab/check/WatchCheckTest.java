@@ -1,0 +1,87 @@
+package org.harbinger.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.lab.evidence.Street.answer;
+import static org.harbinger.lab.evidence.Street.exchange;
+import static org.harbinger.lab.evidence.Street.rejected;
+import static org.harbinger.lab.evidence.Street.showing;
+
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.lab.evidence.FaultLog;
+import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.RecentContacts;
+import org.harbinger.lab.evidence.Roster;
+import org.harbinger.lab.evidence.Street;
+import org.harbinger.lab.evidence.WatchRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A rejected row shows no reading, so only its time can tell whether a watch has passed on a report, which may be repeated. */
+@Tag("fast")
+class WatchCheckTest {
+    private static final Query WATCHED = Street.first(1, Mode.RELIABLE);
+    private static final Query ANY_VALUE = Query.of(WATCHED.kind(), WATCHED.area(), Range.atLeast(0), Mode.RELIABLE);
+    private static final long SEQ = 2;
+    private static final double TOO_FEW = 1;
+
+    private final Answer rejection = answer(true, rejected(0));
+    private final Checker checker = new Checker(
+            new Roster(new Street()), new RecentContacts(11), new FaultLog(), Kind.BUILT_IN, 0, SentUplinks.NONE);
+
+    @BeforeEach
+    void startWatching() {
+        watchSends(11_000, new WatchEvent.Snapshot(rejection));
+    }
+
+    @Test
+    void acceptsARowThatIsSentBetweenAReportAndItsRepeat() {
+        reportArrives(12_000);
+        watchSendsTheRow(12_300);
+        reportArrives(14_000);
+
+        assertThat(findingsOnceTheReportIsDue()).isEmpty();
+    }
+
+    @Test
+    void catchesAWatchThatIgnoresAReportAndItsRepeat() {
+        watchSendsTheRow(11_999);
+        reportArrives(12_000);
+        reportArrives(14_000);
+
+        assertThat(findingsOnceTheReportIsDue()).singleElement().asString().contains("d0 is still at #0");
+    }
+
+    @Test
+    void catchesAWatchThatIgnoresTheRepeatOfALostReport() {
+        checker.contact(new LoggedContact(12_000, 0, 0, SEQ, Double.NaN, false, LoggedContact.Sort.REPORT));
+        watchSendsTheRow(12_300);
+        reportArrives(14_000);
+
+        assertThat(findingsOnceTheReportIsDue()).singleElement().asString().contains("d0 is still at #0");
+    }
+
+    private void reportArrives(long timeMillis) {
+        checker.contact(new LoggedContact(timeMillis, 0, 0, SEQ, TOO_FEW, true, LoggedContact.Sort.REPORT));
+    }
+
+    private void watchSendsTheRow(long timeMillis) {
+        watchSends(timeMillis, new WatchEvent.Change(rejection.rows(), List.of()));
+    }
+
+    private void watchSends(long timeMillis, WatchEvent event) {
+        checker.watched(new WatchRecord(0, WATCHED, 10_900, event, timeMillis));
+    }
+
+    private List<String> findingsOnceTheReportIsDue() {
+        checker.exchange(exchange(ANY_VALUE, 15_000, showing(0, SEQ, TOO_FEW)));
+        watchSends(17_500, new WatchEvent.Status(rejection.counts(), List.of(), 17_500));
+        return checker.promises().completeness().examples();
+    }
+}
