@@ -1,4 +1,4 @@
-# With `confidence=1`, `top` skips a verified match behind a late one
+# With `confidence=1`, `top` could skip a verified match behind a late one
 
 **How it showed.** An independent check ran the test of [the last fix](top-skips-nearer-match.md) with other limits and more verified sensors. In 6 of 2,400 searches, the answer had a verified match and lacked a nearer one.
 Every label was true. It takes a search that may wait, an area over a shard's edge, and late replies in two shards.
@@ -19,4 +19,6 @@ Every label was true. It takes a search that may wait, an area over a shard's ed
 
 With both, the strict searches of `BruteForceTest` pass on seeds 1000 to 1199. Seed 1018 fails without them.
 
-**Test.** One test in `LateMatchesAcrossShardsTest` is expected to fail. The changes came too late to be checked for the release.
+**Fix.** Both changes are in `Ranking`. Their cost was not timed.
+
+**Tests.** In `LateMatchesAcrossShardsTest`, the second test fails without the fix. The third has a case that the first change alone gets wrong.

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
@@ -117,7 +118,9 @@ final class Ranking {
     }
 
     private Round round(Consumer<List<ShardPart>> then) {
-        return new Round(execution, query.limit(), current -> best(current, Set.of()), then).observedBy(this::noteEnd);
+        return ShardSearch.takesOnlyReadings(query)
+                ? new Round(execution, 2 * query.limit(), this::contenders, then).observedBy(this::noteEnd)
+                : new Round(execution, query.limit(), current -> best(current, Set.of()), then);
     }
 
     private void noteEnd(ShardPart part) {
@@ -164,6 +167,11 @@ final class Ranking {
         if (found.size() <= last || tier(found, last) > 0) {
             return asked;
         }
+        // A late match may yet give way. A deep part then has rows from further on, which the other shards must be able
+        // to beat.
+        if (deep && IntStream.range(0, last).anyMatch(row -> tier(found, row) > 0)) {
+            return asked;
+        }
         return asked.withArea(query.area().within(found.distanceMeters(last)));
     }
 
@@ -174,14 +182,7 @@ final class Ranking {
 
     /** The first {@code limit} rows by rank, each id once. */
     private Rows best(Rows all, Set<String> staleCopies) {
-        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(row -> key(all, row))
-                .thenComparing(all::idUtf8, Arrays::compareUnsigned);
-        List<Integer> ranked = IntStream.range(0, all.size())
-                .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))
-                .filter(row -> !deep || isSeen(all, row))
-                .boxed()
-                .sorted(rank)
-                .toList();
+        List<Integer> ranked = ranked(all, staleCopies);
         int kept = keepingItsPlace(all, ranked);
         Set<String> seen = new HashSet<>();
         Rows rows = new Rows(Math.min(all.size(), query.limit()));
@@ -191,6 +192,35 @@ final class Ranking {
                 .limit(query.limit())
                 .forEachOrdered(row -> rows.add(all, row));
         return rows;
+    }
+
+    /**
+     * The first {@code limit} matches that are not late, and as many other rows. Whether a late match keeps its place is known only once
+     * all parts are in, so until then neither sort may push out the other.
+     */
+    private Rows contenders(Rows all) {
+        Set<String> seen = new HashSet<>();
+        List<Integer> byTier = ranked(all, Set.of()).stream()
+                .sorted(Comparator.comparingInt(row -> tier(all, row)))
+                .filter(row -> seen.add(all.id(row)))
+                .toList();
+        Stream<Integer> matches = byTier.stream().filter(row -> tier(all, row) == 0);
+        Stream<Integer> others = byTier.stream().filter(row -> tier(all, row) > 0);
+        Rows rows = new Rows(Math.min(all.size(), 2 * query.limit()));
+        Stream.concat(matches.limit(query.limit()), others.limit(query.limit()))
+                .forEachOrdered(row -> rows.add(all, row));
+        return rows;
+    }
+
+    private List<Integer> ranked(Rows all, Set<String> staleCopies) {
+        Comparator<Integer> rank = Comparator.<Integer>comparingDouble(row -> key(all, row))
+                .thenComparing(all::idUtf8, Arrays::compareUnsigned);
+        return IntStream.range(0, all.size())
+                .filter(row -> staleCopies.isEmpty() || !staleCopies.contains(Parts.copyName(all, row)))
+                .filter(row -> !deep || isSeen(all, row))
+                .boxed()
+                .sorted(rank)
+                .toList();
     }
 
     private int keepingItsPlace(Rows rows, List<Integer> ranked) {

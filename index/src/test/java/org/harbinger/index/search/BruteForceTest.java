@@ -75,7 +75,7 @@ class BruteForceTest {
     /** In each of these, a shard has more late matches than the limit, and after them one that belongs in the answer. */
     @Example
     void soDoThoseWhoseLateMatchesGiveWayAcrossShards() {
-        for (long seed : List.of(1069L, 1137L, 2129L)) {
+        for (long seed : List.of(1018L, 1069L, 1137L, 2129L)) {
             judgeAll(seed, () -> readFor(strictQuery()));
         }
     }

@@ -17,7 +17,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Most sensors are likely matches that a wait of 1 ms cannot read, so shards fill their parts with late matches. */
 @Tag("fast")
@@ -30,7 +29,6 @@ class LateMatchesAcrossShardsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/top-skips-behind-late-match.md")
     void norDoesItWhenPartsAreMergedBeforeASecondLateMatchArrives() {
         assertNoneIsSkipped(0, 3);
     }
