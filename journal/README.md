@@ -180,6 +180,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [changed-tests](changed-tests.md): A review of the tests that changed after 0.2.0. Several had become weaker, and it says which of those have been mended.
 - [reading-the-manual](reading-the-manual.md): Two checks did the manual's jobs from its pages alone, the second with the release archive. It lists what they stumbled on.
 - [upgrade-to-0.3.0](upgrade-to-0.3.0.md): Nine real clusters of the three earlier releases were stopped during splits and upgraded. None lost anything, and their replicas agreed.
+- [checking-the-last-changes](checking-the-last-changes.md): A reading of the last changes of 0.3.0 found two changed tests sound, and one more way for `top` to skip a nearer match, which is fixed.
+- [final-burn](final-burn.md): The random fault test before 0.3.0, with what each failed seed was traced to.
 
 ## Figures of releases
 
