@@ -252,14 +252,20 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | Run | Commit | Seed | Servers | Plan | Minutes | Idle | Load average | Faults | Writes | Contacts | Promises | Cases | Broken |
 |--:|---|--:|--:|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
 | 42 | b229bcd2 | 9501 | 3 | `each,calm:60,leases:30,mix:100,recovery,restore` | 19 | 18% | 28 to 76 | 86 | 19,331 | 38,475 | 92 | 12,709,771 | P52 (8) |
+| 43 | b229bcd2 | 9502 | 5 | `calm:60,two:20,each-rough,leases:30,mix:120,recovery,slow-watch,restore,old-cluster` | 28 | 10% | 28 to 74 | 58 | 22,384 | 27,220 | 95 | 15,438,992 | P43 (4), P52 (2), P99 (2), P105 (1) |
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
 | 42 | P52 | Of 644 pages, eight got a 503 within 0.3 s, 30 s after a kill of all. One server was "too held up to check keys". | [A cold start without enough CPU](#p52-a-cold-start-follows-the-cpu). The cores were 1% idle, at a load average of 60. |
+| 43 | P43 | Four writes got a 503 that said that their server had stalled. | They came 0.2 to 0.6 s after its repeated pauses, which the manual allows. The check does not excuse them. |
+| 43 | P52 | Two pages of 308 got the same 503 as in run 42, 37 s after a kill of all. | The same. The cores were 1% idle, at a load average of 58. |
+| 43 | P99 | Two watches on two servers were silent for 6.1 and 7.1 s at the same time, in 5,775 cases. | **Open, with no test.** Five cold servers were taking a restore, with the cores 1% idle. By reading, `WatchGroup` sends a status at every eighth tick, and a late loop skips ticks, so its delays add up. A reader counts itself blind after 6 s, so it learns nothing false. |
+| 43 | P105 | A reader that stalled for over two minutes got no `end`. It got every change of the eight sensors that are followed, in order. | Not yet traced. Its socket may have taken them all. |
 
 | Run | Not exercised, besides P3, P31, P41, P65 to P68, P72, P90 and P116 to P118 |
 |--:|---|
 | 42 | P34, P38, P49, P53, P59, P62, P78, P84, P85, P95, P105, P107, P113, P115 |
+| 43 | P26, P49, P53, P54, P58 to P60, P62, P78, P85, P107 |
 
 ## What earlier checks saw once
 
