@@ -254,6 +254,7 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 42 | b229bcd2 | 9501 | 3 | `each,calm:60,leases:30,mix:100,recovery,restore` | 19 | 18% | 28 to 76 | 86 | 19,331 | 38,475 | 92 | 12,709,771 | P52 (8) |
 | 43 | b229bcd2 | 9502 | 5 | `calm:60,two:20,each-rough,leases:30,mix:120,recovery,slow-watch,restore,old-cluster` | 28 | 10% | 28 to 74 | 58 | 22,384 | 27,220 | 95 | 15,438,992 | P43 (4), P52 (2), P99 (2), P105 (1) |
 | 44 | 120a55c9 | 9503 | 5 | `calm:60,two:20,each,mix:60,recovery`; **stopped after seven of the 20 steps of `each`** | 15 | **1%** | 53 to 159 | 13 | 14,354 | 34,219 | 89 | 9,474,824 | P27 (30), P29 (13), P43 (1), **P50 (2)**, P52 (1,368), P87 (2), P93 (1), P104 (1), P108 (1) |
+| 45 | 120a55c9 | 9505 | 5 | `calm:45,leases:20,mix:60` | 8 | **1%** | 102 to 168 | 25 | 5,338 | 15,749 | 82 | 4,427,078 | P52 (311), P104 (1) |
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
@@ -261,21 +262,26 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 43 | P43 | Four writes got a 503 that said that their server had stalled. | They came 0.2 to 0.6 s after its repeated pauses, which the manual allows. The check does not excuse them. |
 | 43 | P52 | Two pages of 308 got the same 503 as in run 42, 37 s after a kill of all. | The same. The cores were 1% idle, at a load average of 58. |
 | 43 | P99 | Two watches on two servers were silent for 6.1 and 7.1 s at the same time, in 5,775 cases. | **Open, with no test.** Five cold servers were taking a restore, with the cores 1% idle. By reading, `WatchGroup` sends a status at every eighth tick, and a late loop skips ticks, so its delays add up. A reader counts itself blind after 6 s, so it learns nothing false. |
-| 43 | P105 | A reader that stalled for over two minutes got no `end`. It got every change of the eight sensors that are followed, in order. | Not yet traced. Its socket may have taken them all. |
+| 43 | P105 | A reader that stalled for over two minutes got no `end`. It got every change of the eight sensors that are followed, in order. | **Very likely the check's error, which is not mended.** Events count only once the reader's socket is full, and this kernel lets its buffer grow to 32 MiB. We ran the stage alone against one server. With a buffer of 0.4 MB the `end` came, twice. One of 32 MiB took all 11.8 MB, with the same outcome as in the run, whose buffer was not recorded. |
 | 44 | P27 | Outside faults, 30 pages of 19,640 ended over 1 s past their wait. | Very likely a lack of CPU. All came in the cluster's first 90 s of health, with no core idle, at load averages of 87 to 110. |
 | 44 | P29, P93, P108 | Thirteen pages during another server's cut, one layer and one push got "too held up to check keys". So did 16 pages outside faults, which is within P28's 0.1%. | Late loops, with the cores at most 1% idle, at load averages of 86 to 155. The push was refused, not lost. |
 | 44 | P43 | One write took 1.9 s, and got a 503. | A later write to its sensor had overtaken it, as in run 36. |
 | 44 | P50 | Healing took 168 s after two servers were dead for 20 s, and 97 s after one was removed and added. | Very likely a lack of CPU, at load averages of about 100 and more. In the first, `status` showed replicas coming back steadily. The same fault healed in 35 s in run 43. |
 | 44 | P52 | After a kill of all, 1,368 pages of 4,380 were refused or incomplete, and healing took 88 s. | The cold start again, with no core idle, at load averages of 112 to 143 |
 | 44 | P87, P104 | An ended key got a 503 twice, and so did the `end` of a revoked key's watch. Each server had "yet to save a change to keys". | The check asks for a 401, as in run 41. No server served the key, and the watch ended before the revocation was acknowledged. |
+| 45 | P52 | After the last kill of all, 311 pages of 1,308 were refused or incomplete, and healing took 46 s. | The cold start, with no core idle, at a load average of 112 |
+| 45 | P104 | A watch ended 2.1 s after its key's revocation, with the same 503. | As in run 44: it was in time, but had no 401. |
+| 45 | P27 | One page of 12,823 ended 1.5 s past its wait, which is within the 0.1%. | It came 3 s after the cluster first turned healthy, with no core idle. |
 
 | Run | Not exercised, besides P3, P31, P41, P65 to P68, P72, P90 and P116 to P118 |
 |--:|---|
 | 42 | P34, P38, P49, P53, P59, P62, P78, P84, P85, P95, P105, P107, P113, P115 |
 | 43 | P26, P49, P53, P54, P58 to P60, P62, P78, P85, P107 |
 | 44 | P34, P38, P49, P53, P54, P61 to P64, P71, P78, P82, P84, P85, P95, P105, P107 |
+| 45 | P26, P29, P34, P38, P39, P49, P53, P54, P58 to P64, P78, P82, P84, P85, P91, P95, P105, P107, P115 |
 
 **Run 44 was stopped because it could not end before the release.** Its record up to then was judged. It had no last kill of all, and no reading of the whole registry.
+Run 45 is a short one that has both. It does not clear run 44's violations.
 
 ## What earlier checks saw once
 
