@@ -2,7 +2,7 @@
 
 **The question.** Do 2,000 fresh seeds pass on the code of the release, and what causes each failure?
 
-**The check fell short.** 1,229 seeds ran in the time that there was, on two commits, and 9 failed. They had 54,825 planned faults and 4,099,095 queries. No check was changed.
+**The check fell short.** 1,441 seeds ran in the time that there was, on three commits, and 9 failed. Only 61 ran on the last. They had 64,385 planned faults and 4,808,228 queries. No check was changed.
 
 ## The runs
 
@@ -12,21 +12,25 @@ A private loop called `Burn.run` as `burn` does, but printed each seed's result,
 | Code | Seeds | Failed |
 |---|--:|--:|
 | b229bcd2 | 1,095 | 9 |
-| 120a55c9, with two more fixes to pushes: further seeds | 134 | 0 |
+| 120a55c9, with two more fixes to pushes: further seeds | 294 | 0 |
 | 120a55c9: seeds that had failed on b229bcd2 | 9 | 8 |
+| 0d1ca513, with the fixes to ages and to `top`: further seeds | 52 | 0 |
+| 0d1ca513: seeds that had failed on b229bcd2 | 9 | 7 |
 
-Of the seeds on 120a55c9, 6 had both arms and pushes, which those fixes concern, and 0 of them failed.
+Of the seeds on 120a55c9, 15 had both arms and pushes, which those fixes concern, and 0 of them failed.
 
-The records of an earlier run were lost, so none of its seeds is counted. It found [a push that replaced a newer one](bugs/late-push-replaces-newer.md) in 25771013 and 15772031. Both pass on both commits.
+The records of an earlier run were lost, so none of its seeds is counted. It found [a push that replaced a newer one](bugs/late-push-replaces-newer.md) in 25771013 and 15772031. Both pass on all three commits.
 
 ## Wrong answers
 
 | Seed | What happened | Verdict |
 |---|---|---|
-| 15880013 | On three servers, a search came 1 ms after one's clock stepped back. Five predicted matches showed no evidence within `max_age_s`. | The bug [predicted-without-age](bugs/predicted-without-age.md). The seed fails alike on both commits, and passes with that bug's fix. |
+| 15880013 | On three servers, a search came 1 ms after one's clock stepped back. Five predicted matches showed no evidence within `max_age_s`. | The bug [predicted-without-age](bugs/predicted-without-age.md). The seed fails alike on the first two commits, and passes on the third, which has the fix. |
 | 15880091 | One of two servers started with its clock 5,808 s ahead, and then restarted with it right. When the other woke from a pause, one took the wrong time, and ages were too old by as much. The checker calls that a breach of durability, but its examples show the very pushes that were saved. | The bug [restart-revives-wrong-time](bugs/restart-revives-wrong-time.md), by its trace. The seed passes on 120a55c9, which lacks the fix, so it does not test the fix. |
 
 ## Failures with no wrong answer
+
+These seven seeds fail alike on all three commits.
 
 **Too few contacts on average.** A recovery makes ledgers rest, and they stand still while a shard has no leader. The floor allows 780 s after each recovery, whether or not there was a leader.
 These seeds were run again with their contacts logged. They look like [10700024](burn-faults.md#false-alarms): the reads that are missing follow recoveries, and no sensor waited over 780 s of health. We did not compute what each ledger allowed.
@@ -51,22 +55,22 @@ Its 650 s had begun again, as in [10004832](burn-faults.md#false-alarms), so thi
 
 ## The operator
 
-The target is that on five or more servers, no seed needs the operator outside a planned disaster. **It is missed: 53 of 660 did.**
+The target is that on five or more servers, no seed needs the operator outside a planned disaster. **It is missed: 58 of 777 did.**
 
 | Servers | Seeds | Forced a recovery | Waited for a smaller step | Either |
 |---|--:|--:|--:|--:|
-| 1 | 84 | 0 | 0 | 0 |
-| 2 | 87 | 37 | 45 | 67 |
-| 3 | 229 | 43 | 92 | 117 |
-| 4 | 169 | 16 | 0 | 16 |
-| 5 | 170 | 10 | 0 | 10 |
-| 6 | 182 | 14 | 0 | 14 |
-| 7 | 98 | 12 | 0 | 12 |
-| 8 | 114 | 10 | 0 | 10 |
-| 9 | 96 | 7 | 0 | 7 |
-| Five or more | 660 | 53 | 0 | 53 |
+| 1 | 98 | 0 | 0 | 0 |
+| 2 | 98 | 44 | 49 | 76 |
+| 3 | 275 | 49 | 113 | 142 |
+| 4 | 193 | 17 | 0 | 17 |
+| 5 | 204 | 10 | 0 | 10 |
+| 6 | 211 | 16 | 0 | 16 |
+| 7 | 115 | 12 | 0 | 12 |
+| 8 | 133 | 13 | 0 | 13 |
+| 9 | 114 | 7 | 0 | 7 |
+| Five or more | 777 | 58 | 0 | 58 |
 
-Below 20,000,000, where servers are destroyed one at a time, 0 of 137 such seeds needed the operator. Above it, where faults also strike two voters at once, 53 of 523 did. Six were traced:
+Below 20,000,000, where servers are destroyed one at a time, 0 of 161 such seeds needed the operator. Above it, where faults also strike two voters at once, 58 of 616 did. Six were traced:
 
 | Seeds | Before the forced recovery |
 |---|---|
