@@ -255,6 +255,8 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 43 | b229bcd2 | 9502 | 5 | `calm:60,two:20,each-rough,leases:30,mix:120,recovery,slow-watch,restore,old-cluster` | 28 | 10% | 28 to 74 | 58 | 22,384 | 27,220 | 95 | 15,438,992 | P43 (4), P52 (2), P99 (2), P105 (1) |
 | 44 | 120a55c9 | 9503 | 5 | `calm:60,two:20,each,mix:60,recovery`; **stopped after seven of the 20 steps of `each`** | 15 | **1%** | 53 to 159 | 13 | 14,354 | 34,219 | 89 | 9,474,824 | P27 (30), P29 (13), P43 (1), **P50 (2)**, P52 (1,368), P87 (2), P93 (1), P104 (1), P108 (1) |
 | 45 | 120a55c9 | 9505 | 5 | `calm:45,leases:20,mix:60` | 8 | **1%** | 102 to 168 | 25 | 5,338 | 15,749 | 82 | 4,427,078 | P52 (311), P104 (1) |
+| 46 | 120a55c9 | 9504 | 3 | `calm:150,each,leases:30,mix:100,return,restore` | 27 | **4%** | 70 to 168 | 60 | 23,093 | 44,838 | 95 | 15,518,740 | P47 (27), **P50 (1)**, P52 (180), P54 (1), P56 (48), P108 (1) |
+| 47 | 3e5364f0 | 9506 | 3 | `calm:20,leases:15,mix:70` | 4 | **4%** | 70 to 142 | 25 | 2,734 | 11,744 | 79 | 2,537,350 | None |
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
@@ -272,6 +274,11 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 45 | P52 | After the last kill of all, 311 pages of 1,308 were refused or incomplete, and healing took 46 s. | The cold start, with no core idle, at a load average of 112 |
 | 45 | P104 | A watch ended 2.1 s after its key's revocation, with the same 503. | As in run 44: it was in time, but had no 401. |
 | 45 | P27 | One page of 12,823 ended 1.5 s past its wait, which is within the 0.1%. | It came 3 s after the cluster first turned healthy, with no core idle. |
+| 46 | P47, P56 | One server was dead, and another was restarted. The third failed `/readyz`, and 25 writes took up to 11 s. Two more took up to 3.5 s in the other such step. | The restarted server took 22 s to listen, with no core idle at a load average of 156. The stage allows it 12 s. So the third was alone, as it said, and it passed 7 s after the other listened. That accounts for 47 of P56's cases; one was not traced. |
+| 46 | P50 | Healing took 97 s once two lost servers returned after a recovery. | Probably a lack of CPU, at a load average of about 100. It was not traced further. |
+| 46 | P52 | After a kill of all, 180 pages of 418 were refused or incomplete. | The cold start, with the cores 3% idle, at a load average of 113 |
+| 46 | P54 | A second server restarted 5 s after the first had died. | The known issue |
+| 46 | P108, P27 | One push had no reply in 3 s. Twelve pages of 52,961 ended over 1 s past their wait, which is within the 0.1%. | All came within 24 s of the healing of that kill of all, with the cores 2% idle. |
 
 | Run | Not exercised, besides P3, P31, P41, P65 to P68, P72, P90 and P116 to P118 |
 |--:|---|
@@ -279,9 +286,16 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 43 | P26, P49, P53, P54, P58 to P60, P62, P78, P85, P107 |
 | 44 | P34, P38, P49, P53, P54, P61 to P64, P71, P78, P82, P84, P85, P95, P105, P107 |
 | 45 | P26, P29, P34, P38, P39, P49, P53, P54, P58 to P64, P78, P82, P84, P85, P91, P95, P105, P107, P115 |
+| 46 | P38, P49, P53, P59, P62, P78, P85, P95, P105, P107, P115 |
+| 47 | P26, P29, P32, P34, P37 to P39, P49, P52 to P54, P58 to P64, P78, P82, P84, P85, P91, P95, P105, P107, P115 |
 
 **Run 44 was stopped because it could not end before the release.** Its record up to then was judged. It had no last kill of all, and no reading of the whole registry.
 Run 45 is a short one that has both. It does not clear run 44's violations.
+
+Commit 120a55c9 has the last fixes to pushed readings. **Only run 47 has those to clocks and to `top`,** and it is too short to clear them.
+
+No run lost an acknowledged write or gave a wrong answer. Where a lack of CPU is named, the evidence is the load at that moment: no run was repeated on idle cores.
+Our own builds, the judging of run 44 and the trials for P105 added to the load of runs 44 to 47.
 
 ## What earlier checks saw once
 
