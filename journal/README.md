@@ -190,7 +190,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [cost-of-the-fixes](cost-of-the-fixes.md): The fixes that went into 0.2.0 cost 18% in speed, which was not traced to any one of them.
 - [speed-beside-0.2.0](speed-beside-0.2.0.md): The first changes after 0.2.0 answered 26% more queries for each core-second, with the same latency.
 - [whole-replays](whole-replays.md): The figures for contacts in 0.3.0, on unseen seeds and at full size. The storm that had met its target in a fifth of the city missed it in the whole.
-- [speed-of-0.3.0](speed-of-0.3.0.md): Three servers held 20,000 queries a second within the bounds, at 0.82 times Lucene's queries for each core. Four of the six planned runs did not finish.
+- [speed-of-0.3.0](speed-of-0.3.0.md): Three servers held 20,000 queries a second within the bounds, and answered all of them through faults. A core answers 27% more than with 0.2.0, and 0.82 times what Lucene does.
 - [earlier-timings](earlier-timings.md): The timings that the manual gave before 0.3.0, with their methods.
 
 ## Old names

@@ -36,3 +36,21 @@ The cores waited for their host for 1.3 to 8.2 s in a run. Only our runs went on
 - 30,000 a second kept the bound in one run of three. We did not trace the 164 ms of the worst.
 - The gain of 27% is about what [the first changes](speed-beside-0.2.0.md) had already given. So at 12,000 a second, all later work together halved the latency and left the CPU nearly where it was.
 - Every run passed `abstaining`, `calibration` and `verification`. `tails` passed in two of ours and none of 0.2.0's. We did not keep the reasons; earlier runs this short had too few cases.
+
+## Faults in the whole city
+
+Our figures for a failed server came from [one run](hedging.md#what-apps-saw) of 05fe181d with a fifth of the city. So that build and 120a55c9 played all of `peak-faults` in turn, three times each, on an idle machine.
+[The results](../docs/results/failures.md#a-server-is-killed-cut-off-or-paused) have the command, and the figures of 120a55c9, which answered every query whole. These are of 05fe181d:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| No-wait p99 in the split, ms | 6 | 13 | 13 |
+| In the bulk load | 293 | 1,833 | 854 |
+| After the pause | 109 | 418 | 118 |
+| After the cut | 84 | 190 | 96 |
+| After the kill | 35 | 3,609 | 2,613 |
+| Failed, of 2,102,609 | 0 | 365,939 | 97,066 |
+| Incomplete | 0 | 180,332 | 70,371 |
+
+**The small city had flattered that build:** at full size it failed queries in two runs of three. Neither build broke a promise. We timed only the sum of the changes between them.
+The later build used 8.5 to 8.8 of its twelve cores, and the earlier 9.0 to 10.1.
