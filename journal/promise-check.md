@@ -257,6 +257,8 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 | 45 | 120a55c9 | 9505 | 5 | `calm:45,leases:20,mix:60` | 8 | **1%** | 102 to 168 | 25 | 5,338 | 15,749 | 82 | 4,427,078 | P52 (311), P104 (1) |
 | 46 | 120a55c9 | 9504 | 3 | `calm:150,each,leases:30,mix:100,return,restore` | 27 | **4%** | 70 to 168 | 60 | 23,093 | 44,838 | 95 | 15,518,740 | P47 (27), **P50 (1)**, P52 (180), P54 (1), P56 (48), P108 (1) |
 | 47 | 3e5364f0 | 9506 | 3 | `calm:20,leases:15,mix:70` | 4 | **4%** | 70 to 142 | 25 | 2,734 | 11,744 | 79 | 2,537,350 | None |
+| 48 | 259c0520 | 9608 | 5 | `calm:60,leases:30,mix:180,recovery,restore` | 12 | Not taken | Not taken | 68 | 10,011 | 18,514 | 88 | 7,580,493 | None |
+| 49 | 259c0520 | 9609 | 3 | The same | 11 | Not taken | Not taken | 76 | 11,170 | 17,306 | 87 | 6,954,080 | None |
 
 | Run | Promise | Seen | Traced to |
 |--:|---|---|---|
@@ -292,7 +294,8 @@ Each run had six cores of a 32-core machine that did other work, some of it on t
 **Run 44 was stopped because it could not end before the release.** Its record up to then was judged. It had no last kill of all, and no reading of the whole registry.
 Run 45 is a short one that has both. It does not clear run 44's violations.
 
-Commit 120a55c9 has the last fixes to pushed readings. **Only run 47 has those to clocks and to `top`,** and it is too short to clear them.
+Commit 120a55c9 has the last fixes to pushed readings. Runs 47 to 49 also have those to clocks and to `top`, and so the code of the release.
+Runs 48 and 49 are our own and not the independent check's, with the driver's default traces. Run 48 had ten cores. Neither has the stages `each`, `two` or `return`, so they do not clear the slow healing of runs 44 and 46.
 
 No run lost an acknowledged write or gave a wrong answer. Where a lack of CPU is named, the evidence is the load at that moment: no run was repeated on idle cores.
 Our own builds, the judging of run 44 and the trials for P105 added to the load of runs 44 to 47.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class BurnTest {
@@ -32,6 +33,12 @@ class BurnTest {
     @Test
     void aSeedWithWatchesPasses() {
         assertThat(Burn.run(19_000_000, _ -> {}).failures()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/pair-keeps-wrong-time.md", withExceptions = AssertionError.class)
+    void twoServersGiveTrueAgesJustAfterAWrongClockIsPutRight() {
+        assertThat(Burn.run(15_880_179, _ -> {}).failures()).isEmpty();
     }
 
     @Test
