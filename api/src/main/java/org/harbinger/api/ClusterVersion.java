@@ -12,7 +12,10 @@ public enum ClusterVersion {
     BASE(7, "Harbinger 0.3"),
 
     /** Also push keys, gateways with no address, and sensors that are never contacted. */
-    PUSHED_READINGS(8, "pushed readings");
+    PUSHED_READINGS(8, "pushed readings"),
+
+    /** Also the formats and rules that 0.4.0 corrects. */
+    SAFER_RULES(9, "the corrected rules of Harbinger 0.4");
 
     public static final VersionRange SPOKEN =
             new VersionRange(values()[0].number, values()[values().length - 1].number);
