@@ -75,6 +75,9 @@ public final class ShardState {
 
     long writableToCell;
     boolean awaitsActivation;
+
+    /** Whether the entry that is being applied goes by {@code ClusterVersion.SAFER_RULES}. It is not stored. */
+    boolean saferRules;
     /** See {@link Comparison}. Replicas may differ in it. */
     boolean compared;
 
