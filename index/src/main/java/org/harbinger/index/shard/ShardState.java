@@ -76,7 +76,7 @@ public final class ShardState {
     long writableToCell;
     boolean awaitsActivation;
 
-    /** Whether the entry that is being applied goes by {@code ClusterVersion.SAFER_RULES}. It is not stored. */
+    /** Whether the log has reached {@code ClusterVersion.SAFER_RULES}. It is stored, so every copy goes by the same rules. */
     boolean saferRules;
     /** See {@link Comparison}. Replicas may differ in it. */
     boolean compared;
@@ -124,6 +124,7 @@ public final class ShardState {
         writableToCell = info.getWritableToCell();
         awaitsActivation = header.getAwaitsActivation();
         compared = header.getCompared();
+        saferRules = header.getSaferRules();
         time = header.getTime();
         kindModel = header.getKindModel();
     }
@@ -177,6 +178,11 @@ public final class ShardState {
 
     boolean isWritable(long cell) {
         return contents.fromCell() <= cell && cell < writableToCell;
+    }
+
+    /** Call it before the first entry of that version is applied. */
+    void takeSaferRules() {
+        saferRules = true;
     }
 
     /** Only before the state is shown to searches. */
