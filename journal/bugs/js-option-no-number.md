@@ -13,3 +13,5 @@
 **Checked.** A tester gave nine values to each of the two options, with real servers. `"3s"`, `NaN` and `{}` are a `TypeError`, and `"800"` works. A `timeoutMs` of `null`, `""` or -1 is still taken, and a search with no wait then fails with "no server answered in time", as on aa481e6.
 
 **Cost.** None is known.
+
+**Later.** `null`, `""` and -1 still passed, since `Number` makes numbers of them, and every search then failed at once. They are refused too. The test is "a time that is no length of time is refused at once".

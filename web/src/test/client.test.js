@@ -1,8 +1,9 @@
 /** @import { TestContext } from "node:test" */
 /** @import { IncomingMessage, ServerResponse } from "node:http" */
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
 import { createServer } from "node:http";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
 import { HarbingerClient, demoteExpired, nowMs } from "../main/client/index.js";
 import { Results } from "../main/map/results.js";
@@ -280,4 +281,66 @@ test("an id that a URL would drop is refused, and no other path is asked for", a
   const { client, asked } = await cluster(context, [replies({ id: "another" })]);
   for (const id of [".", ".."]) await assert.rejects(client.estimate(id), { status: 400, parameter: "id" });
   assert.deepEqual(asked, []);
+});
+
+test("a query counts as it was at the call, on every try and page", async (context) => {
+  /** @type {string[]} */
+  const seen = [];
+  const { client } = await cluster(context, [
+    replies({}, 503),
+    async (response, request) => {
+      const { searchParams } = new URL(request.url ?? "", "http://server");
+      const next = searchParams.has("cursor") ? null : "/v1/search?cursor=c";
+      const { coordinates } = /** @type {any} */ (await json(request)).intersects;
+      seen.push(`${searchParams.get("gte")} ${searchParams.get("where.size")} ${coordinates}`);
+      replies(answer([], { next }))(response, request);
+    },
+  ]);
+  const intersects = {
+    type: /** @type {const} */ ("LineString"),
+    coordinates: [
+      [0, 0],
+      [1, 1],
+    ],
+  };
+  const query = { ...QUERY, where: { size: "large" }, intersects };
+  const pages = client.pages(query);
+  const search = client.search(query);
+
+  [query.gte, query.where.size, intersects.coordinates[1][0]] = [6, "small", 2];
+
+  await search;
+  for await (const page of pages) assert.ok(page.complete);
+  assert.deepEqual(seen, Array(3).fill("5 large 0,0,1,1"));
+});
+
+for (const [early, late] of [
+  ["sensor", "search"],
+  ["search", "sensor"],
+  ["sensor", "sensor"],
+]) {
+  test(`a call of ${early} that one of ${late} has overtaken shows no older reading`, async (context) => {
+    const arrivals = new EventEmitter();
+    const { client } = await cluster(context, [(response) => arrivals.emit("request", response)]);
+    /** @type {(call: string, seq: number) => Promise<() => Promise<number | undefined>>} */
+    const begin = async (call, seq) => {
+      const row = call === "sensor" ? client.sensor("d") : client.search(QUERY).then(({ candidates }) => candidates[0]);
+      const [response] = await once(arrivals, "request");
+      const { id, lat, lon, reading } = dock(seq, 9);
+      const body = call === "sensor" ? { id, kind: QUERY.kind, lat, lon, reading } : answer([dock(seq, 9)]);
+      return async () => {
+        response.end(JSON.stringify(body));
+        return (await row).reading?.seq;
+      };
+    };
+    const [endEarly, endLate] = [await begin(early, 1), await begin(late, 2)];
+
+    assert.deepEqual([await endLate(), await endEarly()], [2, 2]);
+  });
+}
+
+test("a time that is no length of time is refused at once", () => {
+  for (const timeoutMs of /** @type {any[]} */ ([null, "", " ", -1])) {
+    assert.throws(() => new HarbingerClient(["http://a"], { timeoutMs }), /timeoutMs must be/);
+  }
 });

@@ -25,7 +25,13 @@ function cluster(context) {
   const replyMs = { a: 1, b: 1 };
   /** @type {Record<string, number>} */
   const asked = { a: 0, b: 0 };
-  context.mock.method(performance, "now", () => nowMs);
+  /** @type {Record<string, number>} */
+  const statuses = { a: 200, b: 200 };
+  let looksAtClock = 0;
+  context.mock.method(performance, "now", () => {
+    assert.ok(++looksAtClock < 20_000, "the client spins, and lets no timer run");
+    return nowMs;
+  });
   context.mock.method(Date, "now", () => nowMs + wallLeadMs);
   context.mock.method(globalThis, "setTimeout", after);
   context.mock.method(globalThis, "clearTimeout", (/** @type {any} */ timer) => timers.delete(timer));
@@ -38,7 +44,7 @@ function cluster(context) {
     const { hostname, pathname } = new URL(url);
     asked[hostname] += pathname === "/healthz" ? 0 : 1;
     return new Promise((resolve, reject) => {
-      after(() => resolve(Response.json(answer([]))), replyMs[hostname]);
+      after(() => resolve(Response.json(answer([]), { status: statuses[hostname] })), replyMs[hostname]);
       signal?.addEventListener("abort", reject);
     });
   });
@@ -50,6 +56,7 @@ function cluster(context) {
     let done = false;
     const ended = work.finally(() => (done = true));
     for (await nextTurn(); !done; await nextTurn()) {
+      looksAtClock = 0;
       nowMs = Math.min(...[...timers].map(({ atMs }) => atMs));
       for (const timer of [...timers]) if (timer.atMs <= nowMs && timers.delete(timer)) timer.run();
     }
@@ -60,7 +67,7 @@ function cluster(context) {
   async function warmUp() {
     for (let i = 0; i < 30; i++) await timed(client.search(NO_WAIT));
   }
-  return { client, replyMs, asked, timed, warmUp };
+  return { client, replyMs, statuses, asked, timed, warmUp };
 }
 
 test("asks a second server as soon as the first is slower than usual", async (context) => {
@@ -106,4 +113,19 @@ test("a search overtakes the burst that came before it", async (context) => {
   const burst = Promise.all(Array.from({ length: 1000 }, () => client.search(NO_WAIT)));
   assert.ok((await timed(client.search(NO_WAIT))) <= 3);
   await timed(burst);
+});
+
+test("searches that wait for the budget let time pass when their first server stalls", async (context) => {
+  const { client, replyMs, statuses, timed } = cluster(context);
+  statuses.a = 503;
+  const searches = Promise.allSettled(Array.from({ length: 100 }, () => client.search({ ...QUERY, wait_ms: 1000 })));
+  await timed(new Promise((resolve) => setTimeout(resolve, 100)));
+  replyMs.a = 60_000;
+
+  const failures = await timed(searches).then(() => searches);
+
+  assert.deepEqual(
+    new Set(failures.map((each) => (each.status === "rejected" ? each.reason.status : 200))),
+    new Set([200, 503]),
+  );
 });

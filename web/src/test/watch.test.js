@@ -128,3 +128,28 @@ test("a watch of a route is posted, and its signal hangs up", async (context) =>
   }
   await (closed ?? assert.fail("it never asked"));
 });
+
+test("a server that sees again repeats no alert", async (context) => {
+  const blind = snapshot([], { complete: false, missing: [[-1, -1, 1, 1]] });
+  const client = await clientOf(context, [
+    (response) => response.end(snapshot([match("a", 1), match("b", 1)])),
+    (response) => response.write(blind + change(match("a", 1)) + change(match("b", 2))),
+  ]);
+  const events = client.watch(QUERY);
+  assert.deepEqual((await hear(events, 5)).slice(2), ["blind", "blind", "change b#2"]);
+  await events.return();
+});
+
+for (const field of ["distance_m", "along_m"]) {
+  test(`a move between two servers shows in ${field} alone`, async (context) => {
+    const at = (/** @type {number} */ meters) =>
+      snapshot([Object.assign(match("a", 1), { lat: undefined, lon: undefined, [field]: meters })]);
+    const client = await clientOf(context, [
+      (response) => response.end(at(100)),
+      (response) => response.write(at(900)),
+    ]);
+    const events = client.watch(QUERY);
+    assert.deepEqual((await hear(events, 4)).slice(2), ["blind", "change a#1"]);
+    await events.return();
+  });
+}

@@ -62,12 +62,12 @@ export class Delivery {
   }
 
   /**
-   * As `deliver`, for one event of a watch. Its request stays under way.
+   * As `deliver`, for a watch's event or one sensor. The request stays under way.
    * @param {number} ticket
    * @param {Query} query
    * @param {Candidate[]} candidates
    */
-  deliverEvent(ticket, query, candidates) {
+  deliverRows(ticket, query, candidates) {
     for (const candidate of candidates) this.#keepRising(ticket, query, candidate);
     this.#forgetOldest();
   }

@@ -22,11 +22,12 @@ export class HarbingerClient {
 
   /**
    * One answer, or one page. A candidate that it calls verified is so as the promise resolves.
-   * @param {Query} query
+   * @param {Query} asked
    * @param {{signal?: AbortSignal}} [options]
    * @returns {Promise<Answer>}
    */
-  async search(query, { signal } = {}) {
+  async search(asked, { signal } = {}) {
+    const query = copyOf(asked);
     // It may be text. One that is no wait at all is for the server to refuse.
     const waitMs = Math.max(0, Number(query.wait_ms ?? (query.mode === "count" ? 0 : 1000)) || 0);
     /**
@@ -64,9 +65,17 @@ export class HarbingerClient {
    * @param {{signal?: AbortSignal}} [options]
    * @returns {AsyncGenerator<Answer, void>}
    */
-  async *pages(query, options) {
+  pages(query, { signal } = {}) {
+    return this.#pages(copyOf(query), signal);
+  }
+
+  /**
+   * @param {Query} query
+   * @param {AbortSignal} [signal]
+   */
+  async *#pages(query, signal) {
     for (let cursor = query.cursor; ;) {
-      const page = await this.search({ ...query, cursor }, options);
+      const page = await this.search({ ...query, cursor }, { signal });
       const next = page.next && new URLSearchParams(page.next.split("?")[1]).get("cursor");
       yield page;
       if (!next) return;
@@ -91,7 +100,7 @@ export class HarbingerClient {
       fields,
       rejected: query.rejected === "count" ? undefined : query.rejected,
     });
-    return new Watch(this.#servers, this.#delivery, query, { path, posted: bodyOf(query), signal }).events();
+    return new Watch(this.#servers, this.#delivery, copyOf(query), { path, posted: bodyOf(query), signal }).events();
   }
 
   /**
@@ -105,12 +114,19 @@ export class HarbingerClient {
   }
 
   /**
-   * How one sensor is registered.
+   * How one sensor is registered, and its last reading.
    * @param {string} id
    * @returns {Promise<import("./types.js").Sensor>}
    */
   async sensor(id) {
-    return this.#read(sensorPath(id), 0);
+    const ticket = this.#delivery.begin();
+    try {
+      const sensor = await this.#read(sensorPath(id), 0);
+      this.#delivery.deliverRows(ticket, { kind: sensor.kind }, [sensor]);
+      return sensor;
+    } finally {
+      this.#delivery.abandon(ticket);
+    }
   }
 
   /** @returns {Promise<Kind[]>} */
@@ -130,6 +146,16 @@ export class HarbingerClient {
   async #read(path, waitMs) {
     return (await this.#servers.get({ path: () => path, waitMs, isComplete: () => true })).body;
   }
+}
+
+/**
+ * The app may change its query as soon as a call has returned. `structuredClone` would refuse a framework's proxies.
+ * @param {Query} query
+ * @returns {Query}
+ */
+function copyOf(query) {
+  const nested = Object.entries(query).filter(([, value]) => typeof value === "object");
+  return { ...query, ...JSON.parse(JSON.stringify(Object.fromEntries(nested))) };
 }
 
 /** @param {Query} query */

@@ -1,6 +1,6 @@
 /** @import { Answer, Candidate, Rejected, WatchChange } from "./types.js" */
 
-/** @typedef {{label: string, seq?: number, lat?: number, lon?: number, unconfirmed: boolean}} Known */
+/** @typedef {{label: string, seq?: number, lat?: number, lon?: number, meters?: number, unconfirmed: boolean}} Known */
 
 /** The label, reading and place that a watch last reported for each sensor, so that a new snapshot can be told as a change. */
 export class KnownRows {
@@ -32,14 +32,24 @@ export class KnownRows {
    * @returns {WatchChange[]} one change, or none if nothing differs
    */
   replace(snapshot) {
-    const differs = (/** @type {Candidate | Rejected} */ row) =>
-      !essence(row).unconfirmed && JSON.stringify(essence(row)) !== JSON.stringify(this.#sensors.get(row.id));
     const listed = new Set([...snapshot.candidates, ...snapshot.rejected].map(({ id }) => id));
-    const candidates = snapshot.candidates.filter(differs);
-    const rejected = snapshot.rejected.filter(differs);
     const left = [...this.#sensors]
       .filter(([id, known]) => !listed.has(id) && !snapshot.missing.some((box) => mayBeIn(box, known)))
       .map(([id]) => id);
+    return this.news({ ...snapshot, left });
+  }
+
+  /**
+   * Takes in rows, some of which may be known already.
+   * @param {Omit<WatchChange, "type">} sent
+   * @returns {WatchChange[]} one change, or none if nothing differs
+   */
+  news(sent) {
+    const differs = (/** @type {Candidate | Rejected} */ row) =>
+      !essence(row).unconfirmed && JSON.stringify(essence(row)) !== JSON.stringify(this.#sensors.get(row.id));
+    const candidates = sent.candidates.filter(differs);
+    const rejected = sent.rejected.filter(differs);
+    const left = sent.left.filter((id) => this.#sensors.has(id));
     this.update({ candidates, rejected, left });
     return candidates.length + rejected.length + left.length > 0
       ? [{ type: "change", candidates, rejected, left }]
@@ -51,8 +61,16 @@ export class KnownRows {
  * @param {Partial<Candidate>} row
  * @returns {Known}
  */
-function essence({ label, reason, reading, lat, lon }) {
-  return { label: label ?? "rejected", seq: reading?.seq, lat, lon, unconfirmed: reason === "shard-unavailable" };
+function essence({ label, reason, reading, lat, lon, distance_m, along_m }) {
+  const meters = distance_m ?? along_m;
+  return {
+    label: label ?? "rejected",
+    seq: reading?.seq,
+    lat,
+    lon,
+    meters,
+    unconfirmed: reason === "shard-unavailable",
+  };
 }
 
 /**

@@ -125,6 +125,9 @@ export class Servers {
     const first = this.#preferred;
     let last = this.#lastInVain === undefined || (this.#lastInVain + 1) % count === first ? first : this.#lastInVain;
     let askedAnother = false;
+    // Once `deserted` has resolved it ends every wait at once, so it may end only one.
+    let isDeserted = false;
+    deserted.then(() => (isDeserted = true));
     const underWay = new Map([[first, this.#ask(first, request, 0)]]);
     /** @type {Arrival | undefined} */
     let incomplete;
@@ -145,7 +148,7 @@ export class Servers {
         underWay.size > 0
           ? Math.max(0, startMs + request.waitMs - performance.now()) + this.#lateMs() * 2 ** silences
           : Math.min(FIRST_PAUSE_MS * 2 ** (failures / count - 1), LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
-      const awaited = [...underWay.values(), ...(silences === 0 && !askedAnother ? [deserted] : [])];
+      const awaited = [...underWay.values(), ...(silences === 0 && !askedAnother && !isDeserted ? [deserted] : [])];
       const outcome = await firstWithin(Math.min(quietMs, deadlineMs - performance.now()), awaited);
       request.signal.throwIfAborted();
       if (!outcome) {
@@ -280,7 +283,8 @@ async function refusalIn(response, url) {
  * @param {unknown} given a number, which may come as text
  */
 function milliseconds(name, given) {
-  if (Number.isNaN(Number(given))) throw new TypeError(`${name} must be a number of milliseconds, not "${given}"`);
+  if (!(Number(String(given).trim() || NaN) >= 0))
+    throw new TypeError(`${name} must be a number of milliseconds, not "${given}"`);
   return Number(given);
 }
 

@@ -147,6 +147,8 @@ export interface Sensor {
   attributes: Record<string, string>;
   /** Only if it shares a battery with other sensors. */
   device?: string;
+  /** The last one. It is left out if another call may have shown a later one. */
+  reading?: Reading | null;
 }
 
 export interface Kind {

@@ -79,7 +79,7 @@ export class Watch {
         if (sent.type !== "change" && sent.complete) blindness.clear();
         else if (sent.type !== "change" && !blindness.isSet) blindness.set(BLIND_PAUSES * this.#pauseMs);
         for (const event of this.#translate(sent, snapshot)) {
-          if (event.type !== "status") this.#delivery.deliverEvent(ticket, this.#query, event.candidates);
+          if (event.type !== "status") this.#delivery.deliverRows(ticket, this.#query, event.candidates);
           yield event;
         }
       }
@@ -100,6 +100,8 @@ export class Watch {
    */
   #translate(sent, snapshot) {
     if (sent.type === "change") {
+      // The server compares with its own snapshot, so it sends all that that lacked.
+      if (!snapshot.complete) return this.#known.news(sent);
       this.#known.update(sent);
       return [sent];
     }
