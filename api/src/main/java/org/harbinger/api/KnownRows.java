@@ -109,6 +109,8 @@ public final class KnownRows {
                 || rows.seq(known) != newer.seq(row)
                 || Double.compare(rows.lat(known), newer.lat(row)) != 0
                 || Double.compare(rows.lon(known), newer.lon(row)) != 0
+                || (Double.isNaN(newer.lat(row) + newer.lon(row))
+                        && Double.compare(rows.distanceMeters(known), newer.distanceMeters(row)) != 0)
                 || isUnconfirmed(rows, known);
     }
 

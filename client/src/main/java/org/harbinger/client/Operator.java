@@ -93,18 +93,18 @@ public final class Operator {
     }
 
     private CompletableFuture<Written> putSensor(SensorWrite sensor, Map<String, String> condition) {
-        byte[] json = Json.MAPPER.writeValueAsBytes(sensor);
+        byte[] json = Json.WRITES.writeValueAsBytes(sensor);
         return send("PUT", sensorPath(sensor.id()), json, condition, Written.class, new Tries());
     }
 
     /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
     public CompletableFuture<BulkReport> putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
-        return bulk("/v1/sensors?dry_run=" + dryRun, Json.lines(sensors));
+        return bulk("/v1/sensors?dry_run=" + dryRun, Json.lines(Json.WRITES, sensors));
     }
 
     /** Adds those of a backup's lines of {@link SensorState} that are not registered, during a restore. */
     public CompletableFuture<BulkReport> restoreSensors(byte[] jsonLines) {
-        return bulk("/v1/restores/current/sensors", jsonLines);
+        return bulk("/v1/restores/current/sensors", jsonLines.clone());
     }
 
     public CompletableFuture<SensorState> sensor(String id) {
@@ -235,7 +235,7 @@ public final class Operator {
     }
 
     private <T> CompletableFuture<T> call(String method, String target, @Nullable Object body, Class<T> replyType) {
-        byte[] json = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+        byte[] json = body == null ? new byte[0] : Json.WRITES.writeValueAsBytes(body);
         return send(method, target, json, Map.of(), replyType, new Tries());
     }
 

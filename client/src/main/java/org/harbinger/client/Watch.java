@@ -250,10 +250,19 @@ public final class Watch implements AutoCloseable {
             } else if (!hasSnapshot) {
                 leave("it sent no snapshot");
             } else if (event instanceof WatchEvent.Change change) {
-                Objects.requireNonNull(known).update(change.rows(), change.left());
-                tellRows(change.rows(), change);
+                takeChange(change);
             } else if (event instanceof WatchEvent.Status status) {
                 takeStatus(status);
+            }
+        }
+
+        /** The server compares with its own snapshot, so it sends all that that lacked, whether or not it is known here. */
+        private void takeChange(WatchEvent.Change change) {
+            List<Difference> news = Objects.requireNonNull(known).update(change.rows(), change.left());
+            if (snapshotLacked.isEmpty()) {
+                tellRows(change.rows(), change);
+            } else {
+                tellDifferences(change.rows(), news);
             }
         }
 

@@ -36,6 +36,7 @@ final class VirtualTransport implements Transport {
     LongSupplier otherReplyMillis = () -> 1;
     int hangUps;
     Map<String, String> lastHeaders = Map.of();
+    byte[] lastBody = {};
     boolean complete = true;
     long wallErrorMillis;
     int searchesSent;
@@ -85,6 +86,7 @@ final class VirtualTransport implements Transport {
             searchesSent += message.target().startsWith("/v1/search") ? 1 : 0;
             targets.add(message.target());
             lastHeaders = message.headers();
+            lastBody = message.body();
             int code = status.applyAsInt(server);
             boolean[] wanted = {code != SILENCE};
             long millis = message.target().startsWith("/v1/search") ? replyMillis : otherReplyMillis.getAsLong();

@@ -139,6 +139,36 @@ class WatchFailoverTest {
     }
 
     @Test
+    void aServerThatSeesAgainRepeatsNoAlert() {
+        send(status(3, AROUND_THE_DOCKS));
+        transport.runMillis(1_500);
+        send(snapshot(AROUND_THE_DOCKS));
+        heard.clear();
+
+        send(new WatchEvent.Change(rows("d1#1", "d2#2"), List.of()));
+
+        assertThat(heard).containsExactly("change [d2#2] left []");
+    }
+
+    @Test
+    void aMoveBetweenTwoServersShowsInTheDistanceAlone() {
+        for (int meters : new int[] {100, 900}) {
+            transport.stream.failed(new IOException("reset"));
+            transport.runMillis(1_000);
+            heard.clear();
+            String event = """
+                    event: snapshot
+                    data: {"candidates":[{"id":"d1","label":"predicted-match","distance_m":%d,\
+                    "reading":{"value":7,"seq":1}}],"counts":{"predicted_match":1},"complete":true}
+
+                    """.formatted(meters);
+            transport.stream.received(Map.<String, String>of()::get, event.getBytes(StandardCharsets.UTF_8));
+        }
+
+        assertThat(heard).containsExactly("change [d1#1] left []", "complete");
+    }
+
+    @Test
     void itTakesNothingFromServersThatARecoveryHasLeftBehind() {
         transport.stream.failed(new IOException("reset"));
         transport.runMillis(200);

@@ -26,13 +26,21 @@ public final class Json {
             .addMixIn(Sensor.class, RareMembers.class)
             .build();
 
+    /** As {@link #MAPPER}, for writes. It states an empty member too, since one that is left out keeps its value. */
+    public static final JsonMapper WRITES =
+            MAPPER.rebuild().removeMixIn(Sensor.class).build();
+
     private Json() {}
 
     /** One value on each line. */
     public static byte[] lines(Iterable<?> values) {
+        return lines(MAPPER, values);
+    }
+
+    public static byte[] lines(JsonMapper mapper, Iterable<?> values) {
         ByteArrayOutputStream out = new ByteArrayOutputStream();
         for (Object value : values) {
-            out.writeBytes(MAPPER.writeValueAsBytes(value));
+            out.writeBytes(mapper.writeValueAsBytes(value));
             out.write('\n');
         }
         return out.toByteArray();
