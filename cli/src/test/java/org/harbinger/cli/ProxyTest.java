@@ -2,8 +2,11 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server behind a real nginx or HAProxy: with the recipes in deploy/, and with each proxy's own defaults. */
@@ -90,6 +95,103 @@ class ProxyTest {
         for (int i = 0; i < 6; i++) {
             assertThat(get(SEARCH).statusCode()).isEqualTo(200);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"nginx", "haproxy"})
+    void everyIdReachesItsOwnSensor(String which) throws Exception {
+        List<String> ids = List.of(
+                "/7",
+                "7/",
+                "north/7",
+                "north//7",
+                "./7",
+                "x/../7",
+                "../keys/7",
+                "../../../7",
+                ".",
+                "..",
+                "%37",
+                "%2F7",
+                "7?x=1",
+                "7#",
+                "7;x",
+                "7 ",
+                "7+",
+                "\\7",
+                "7\u00e9",
+                "$uri",
+                "7");
+        server.operator
+                .putSensors(
+                        ids.stream()
+                                .map(id -> Sensor.of(id, "bike-dock", "g", 50, 1))
+                                .toList(),
+                        false)
+                .join();
+
+        try (var client = HarbingerClient.to(startRecipe(which, server.url)).build()) {
+            for (int removed = 1; removed <= ids.size(); removed++) {
+                String id = ids.get(removed - 1);
+
+                assertThat(client.operator(server.token).deleteSensor(id).join())
+                        .as(id)
+                        .isTrue();
+                assertThat(server.operator
+                                .sensors(ids.subList(removed - 1, ids.size()), false)
+                                .join())
+                        .as(id)
+                        .extracting(state -> state.sensor().id())
+                        .containsExactlyInAnyOrderElementsOf(ids.subList(removed, ids.size()));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nginx,PUT", "nginx,DELETE", "haproxy,PUT", "haproxy,DELETE"})
+    void aWriteThatMayHaveBeenSavedIsNotRepeated(String which, String method) throws Exception {
+        AtomicInteger writes = new AtomicInteger();
+        HttpServer dying = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        dying.createContext("/", exchange -> {
+            if (exchange.getRequestMethod().equals(method)) {
+                writes.incrementAndGet();
+            } else {
+                exchange.sendResponseHeaders(200, -1);
+            }
+            exchange.close();
+        });
+        dying.start();
+        try {
+            String url =
+                    startRecipe(which, "http://127.0.0.1:" + dying.getAddress().getPort());
+            try (HttpClient fresh =
+                    HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+                HttpRequest write = HttpRequest.newBuilder(URI.create(url + "/v1/sensors/d0"))
+                        .method(method, HttpRequest.BodyPublishers.noBody())
+                        .build();
+
+                assertThat(fresh.send(write, HttpResponse.BodyHandlers.discarding())
+                                .statusCode())
+                        .isEqualTo(502);
+            }
+            assertThat(writes).hasValue(1);
+        } finally {
+            dying.stop(0);
+        }
+    }
+
+    @Test
+    void nginxTakesAWritePastServersThatItCannotReach() throws Exception {
+        nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
+        String sensor = "{\"kind\":\"bike-dock\",\"gateway\":\"g\",\"lat\":50,\"lon\":1}";
+        HttpRequest write = HttpRequest.newBuilder(URI.create("http://" + address + "/sensors/v1/sensors/d3"))
+                .header("Authorization", "Bearer " + server.token)
+                .PUT(HttpRequest.BodyPublishers.ofString(" ".repeat(40_000) + sensor))
+                .build();
+
+        assertThat(http.send(write, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .isEqualTo(200);
+        assertThat(registered(4)).hasSize(4);
     }
 
     @ParameterizedTest
@@ -225,6 +327,20 @@ class ProxyTest {
                 .replace("index3.example.org:8080", URI.create(server.url).getAuthority());
     }
 
+    /** Starts a recipe with one server in all three places, and gives the URL that it serves. */
+    private String startRecipe(String which, String serverUrl) throws Exception {
+        boolean isNginx = which.equals("nginx");
+        String recipe = Files.readString(Path.of("../deploy", isNginx ? "nginx.conf" : "haproxy.cfg"))
+                .replaceAll("index\\d.example.org:8080", URI.create(serverUrl).getAuthority())
+                .replaceAll("(listen|bind) :?80", "$1 " + address);
+        if (isNginx) {
+            nginx(recipe);
+            return "http://" + address + "/sensors";
+        }
+        startHaproxy(recipe);
+        return "http://" + address;
+    }
+
     private void stockNginx(String setting) throws Exception {
         nginx("server { listen %s; %s location / { proxy_pass %s; } }".formatted(address, setting, server.url));
     }
@@ -240,12 +356,16 @@ class ProxyTest {
         start("nginx", "-e", "stderr", "-p", folder.toString(), "-c", file.toString());
     }
 
-    private void haproxy(String configuration) throws Exception {
+    private void startHaproxy(String configuration) throws Exception {
         start(
                 "haproxy",
                 "-db",
                 "-f",
                 Files.writeString(folder.resolve("haproxy.cfg"), configuration).toString());
+    }
+
+    private void haproxy(String configuration) throws Exception {
+        startHaproxy(configuration);
         // Until its first checks have ended, it may use up its tries on the dead servers.
         while (Files.readString(folder.resolve("proxy.log")).split("is DOWN", -1).length < 3) {
             Thread.sleep(50);
