@@ -252,7 +252,7 @@ final class ReplicaLane {
     }
 
     /** Adds a record to the log and gives its ticket. All the records of one turn of the loop share an fsync. */
-    long append(LogRecord record, boolean soleCopy) {
+    long append(LogRecord record) {
         if (!logFlushDue) {
             logFlushDue = true;
             loop.execute(() -> {
@@ -260,7 +260,7 @@ final class ReplicaLane {
                 server.log().flush();
             });
         }
-        return server.log().append(record, soleCopy);
+        return server.log().append(record);
     }
 
     boolean isSnapshotting() {

@@ -191,8 +191,7 @@ final class ReplicaStore implements RaftStore {
     }
 
     private void write(LogRecord.Builder record) {
-        boolean soleCopy = replica.core.state.votingMemberCount() == 1;
-        lastTicket = replica.lane.append(record.setGroup(replica.id()).build(), soleCopy);
+        lastTicket = replica.lane.append(record.setGroup(replica.id()).build());
     }
 
     private void remove(int from, int to) {

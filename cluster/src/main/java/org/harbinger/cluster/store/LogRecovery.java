@@ -23,9 +23,10 @@ import org.slf4j.LoggerFactory;
  * Reads the shared log at a start.
  *
  * <p>Bad bytes at the very end are a torn write, which nobody was told of, and are cut off. Bad bytes with an intact
- * block or a {@link SyncMarks mark} after them are damage, as are a read error and a missing segment. Any group may have had a record there, so each keeps what it had up to that point and
- * ignores what follows until its next checkpoint. A replica that ends so, or whose snapshot is damaged, is marked
- * incomplete, and its peers repair it.
+ * block or a {@link SyncMarks mark} after them are damage, as are a read error and a segment that is missing or shorter
+ * than the next one says. Any group may have had a record there, so each keeps what it had up to that point and ignores
+ * what follows until its next checkpoint. A replica that ends so, or whose snapshot is damaged, is marked incomplete, and
+ * its peers repair it.
  */
 public final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -60,6 +61,9 @@ public final class LogRecovery {
     private final List<String> replaced = new ArrayList<>();
     private long lastSegment = 1;
     private byte[] lastBytes = new byte[0];
+    private int lastIntactBytes;
+    private int lastMarksBytes;
+    private int previousSegmentBytes;
     private boolean damaged;
 
     private LogRecovery() {}
@@ -115,6 +119,15 @@ public final class LogRecovery {
         return lastSegment;
     }
 
+    int lastMarksBytes() {
+        return lastMarksBytes;
+    }
+
+    /** Where the last intact block of the segment before the last one ends. */
+    int previousSegmentBytes() {
+        return previousSegmentBytes;
+    }
+
     /** Hands over what the last segment must hold from now on: no torn write, but a gap where there is damage. */
     byte[] takeLastSegment() {
         byte[] taken = lastBytes;
@@ -122,11 +135,13 @@ public final class LogRecovery {
         return taken;
     }
 
-    private void readSegment(long segment, FileContents contents, int markedBytes, boolean last) throws IOException {
+    private void readSegment(long segment, FileContents contents, SyncMarks marks, boolean last) throws IOException {
         byte[] bytes = contents.bytes();
         lastSegment = segment;
         int intactBytes = 0;
-        segments.resize(segment, bytes.length);
+        previousSegmentBytes = lastIntactBytes;
+        lastMarksBytes = marks.fileBytes();
+        segments.resize(segment, (long) bytes.length + marks.fileBytes());
         int offset = 0;
         while (offset < bytes.length) {
             int length = Blocks.payloadLength(bytes, offset, segment);
@@ -138,6 +153,9 @@ public final class LogRecovery {
                 noteDamage(segment, intactBytes);
             }
             LogBlock block = LogBlock.parser().parseFrom(bytes, offset + Blocks.HEADER_BYTES, length);
+            if (previousSegmentBytes > 0 && previousSegmentBytes < block.getPreviousSegmentBytes()) {
+                noteDamage(segment - 1, previousSegmentBytes);
+            }
             for (LogRecord record : block.getRecordsList()) {
                 segments.note(segment, record);
                 apply(record);
@@ -145,15 +163,16 @@ public final class LogRecovery {
             offset += Blocks.HEADER_BYTES + length;
             intactBytes = offset;
         }
+        lastIntactBytes = intactBytes;
         boolean endIsLost = contents.unreadable()
-                || intactBytes < markedBytes
+                || marks.showLoss(intactBytes, bytes.length)
                 || (!last && intactBytes < Math.max(1, bytes.length));
         if (endIsLost) {
             noteDamage(segment, intactBytes);
         }
         if (last) {
             // The gap keeps the damage known until each group has a checkpoint that says that it is incomplete.
-            lastBytes = Arrays.copyOf(bytes, endIsLost ? Math.max(intactBytes + 1, markedBytes) : intactBytes);
+            lastBytes = Arrays.copyOf(bytes, endIsLost ? Math.max(intactBytes + 1, marks.markedBytes()) : intactBytes);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.harbinger.cluster.wire.LogBlock;
 import org.harbinger.cluster.wire.LogRecord;
+import org.harbinger.cluster.wire.SyncMark;
 import org.harbinger.runtime.AppendFile;
 import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,10 @@ import org.slf4j.LoggerFactory;
 /**
  * The one log of all groups on a server. Thread-safe.
  *
- * <p>Records queue up while an fsync runs, and go out together as the next block. A block is written only when the one
- * before is durable, so a crash can tear only the last, and anything else that fails its checksum is damage. A block
- * that cannot be written is tried again, from its start, until it can: nothing that was queued is lost or reordered.
+ * <p>Records queue up while an fsync runs, and go out together as the next block. Once that is durable, a {@link SyncMarks
+ * mark} that says so is synced too. Only then do its records count, and is the next block written. So a crash can tear
+ * only a block that has no mark, and anything else that fails its checksum is damage. A block that cannot be written is
+ * tried again, from its start, until it can: nothing that was queued is lost or reordered.
  *
  * <p>After a failed fsync Linux goes on showing the bytes, and a later fsync succeeds without saving them (Rebello et
  * al., "Can Applications Recover from fsync Failures?", ATC 2020). So a failed block is written again, never just synced
@@ -59,15 +61,15 @@ public final class SharedLog {
     private final Queue<LogRecord> queue = new ArrayDeque<>();
     private final List<Runnable> listeners = new ArrayList<>();
     private long lastTicket = RECOVERED;
-    private long lastSoleTicket;
     private boolean writing = true;
 
     // Guarded by the writer's lock, which appending never waits for.
     private final Object writer = new Object();
     private final Segments segments;
     private long segment;
-    private long offset;
-    private @Nullable AppendFile file;
+    private long previousSegmentBytes;
+    private BlockFile blocks;
+    private BlockFile marks;
     private boolean closed;
 
     private volatile long durableTicket;
@@ -83,26 +85,20 @@ public final class SharedLog {
         this.segments = recovery.segments();
         this.segment = recovery.lastSegment();
         byte[] found = recovery.takeLastSegment();
-        host.diskWriter()
-                .execute(() -> persist(() -> replaceSegment(found), () -> {
-                    written(LogBlock.getDefaultInstance(), found.length + Blocks.HEADER_BYTES);
-                    publish(RECOVERED);
-                }));
+        this.previousSegmentBytes = recovery.previousSegmentBytes();
+        this.blocks = new BlockFile(host.disk(), Segments.name(segment), segment, found.length);
+        this.marks = new BlockFile(host.disk(), Segments.marksName(segment), segment, recovery.lastMarksBytes());
+        LogBlock empty = nextBlock().build();
+        host.diskWriter().execute(() -> persist(() -> replaceSegment(found, empty), () -> mark(empty, RECOVERED)));
     }
 
-    /**
-     * Queues a record, which is durable once {@link #durableTicket} has reached the result. A {@link #flush} must follow.
-     *
-     * @param soleCopy whether no other server need hold it, so that it also waits for {@link SyncMarks a mark}
-     */
-    public long append(LogRecord record, boolean soleCopy) {
+    /** Queues a record, which is durable once {@link #durableTicket} has reached the result. A {@link #flush} must follow. */
+    public long append(LogRecord record) {
         int sizeBytes = record.getSerializedSize();
         synchronized (this) {
             queue.add(record);
             queuedBytes.addAndGet(sizeBytes);
-            lastTicket++;
-            lastSoleTicket = soleCopy ? lastTicket : lastSoleTicket;
-            return lastTicket;
+            return ++lastTicket;
         }
     }
 
@@ -159,14 +155,13 @@ public final class SharedLog {
     public void close() {
         synchronized (writer) {
             closed = true;
-            closeFile();
+            closeFiles();
         }
     }
 
     private void writeNext() {
-        LogBlock.Builder block = LogBlock.newBuilder();
+        LogBlock.Builder block = nextBlock();
         long ticket;
-        boolean marked;
         synchronized (this) {
             long sizeBytes = 0;
             while (sizeBytes < BLOCK_BYTES && !queue.isEmpty()) {
@@ -176,37 +171,37 @@ public final class SharedLog {
             }
             queuedBytes.addAndGet(-sizeBytes);
             ticket = lastTicket - queue.size();
-            marked = lastSoleTicket > durableTicket;
         }
-        write(block.build(), ticket, marked);
+        LogBlock built = block.build();
+        persist(() -> blocks.append(built), () -> mark(built, ticket));
     }
 
-    private void write(LogBlock block, long ticket, boolean marked) {
-        int sizeBytes = Blocks.HEADER_BYTES + block.getSerializedSize();
-        Runnable finish = () -> {
-            written(block, sizeBytes);
+    private LogBlock.Builder nextBlock() {
+        synchronized (writer) {
+            return LogBlock.newBuilder().setPreviousSegmentBytes(blocks.durableBytes() == 0 ? previousSegmentBytes : 0);
+        }
+    }
+
+    /** Marks a block that has just become durable, and then lets its records count. */
+    private void mark(LogBlock block, long ticket) {
+        SyncMark mark;
+        synchronized (writer) {
+            blocks.noteDurable(block);
+            mark = SyncMark.newBuilder().setSizeBytes(blocks.durableBytes()).build();
+        }
+        persist(() -> marks.append(mark), () -> {
+            written(block, mark);
             publish(ticket);
-        };
-        Write mark = () -> SyncMarks.write(host.disk(), segment, offset + sizeBytes);
-        persist(() -> appendBlock(block), marked ? () -> persist(mark, finish) : finish);
-    }
-
-    private CompletableFuture<Void> appendBlock(LogBlock block) throws IOException {
-        if (file == null) {
-            file = host.disk().append(Segments.name(segment));
-            file.truncate(offset);
-        }
-        file.write(Blocks.encode(block, segment, offset));
-        return file.sync();
+        });
     }
 
     /** The copy ends in an empty block, so that no gap in it can pass for a torn write. */
-    private CompletableFuture<Void> replaceSegment(byte[] contents) throws IOException {
+    private CompletableFuture<Void> replaceSegment(byte[] contents, LogBlock empty) throws IOException {
         String name = Segments.name(segment);
         host.disk().delete(DRAFT);
         try (AppendFile draft = host.disk().append(DRAFT)) {
             draft.write(contents);
-            draft.write(Blocks.encode(LogBlock.getDefaultInstance(), segment, contents.length));
+            draft.write(Blocks.encode(empty, segment, contents.length));
             return draft.sync().thenCompose(_ -> host.disk().rename(DRAFT, name));
         }
     }
@@ -245,17 +240,18 @@ public final class SharedLog {
         }
         stalled = true;
         synchronized (writer) {
-            closeFile();
+            closeFiles();
         }
         host.loops().getFirst().schedule(RETRY_NANOS, () -> host.diskWriter().execute(() -> persist(write, next)));
     }
 
-    private void written(LogBlock block, int sizeBytes) {
+    private void written(LogBlock block, SyncMark mark) {
         synchronized (writer) {
             stalled = false;
             attempt = null;
-            offset += sizeBytes;
-            segments.resize(segment, offset);
+            marks.noteDurable(mark);
+            long sizeBytes = blocks.durableBytes() + marks.durableBytes();
+            segments.resize(segment, sizeBytes);
             boolean released = false;
             for (LogRecord record : block.getRecordsList()) {
                 segments.note(segment, record);
@@ -264,10 +260,12 @@ public final class SharedLog {
             if (released && !closed) {
                 deleteUnneeded();
             }
-            if (offset >= segmentBytes) {
-                closeFile();
+            if (sizeBytes >= segmentBytes) {
+                closeFiles();
+                previousSegmentBytes = blocks.durableBytes();
                 segment++;
-                offset = 0;
+                blocks = new BlockFile(host.disk(), Segments.name(segment), segment, 0);
+                marks = new BlockFile(host.disk(), Segments.marksName(segment), segment, 0);
                 segments.laggards(segmentBytes).forEach(askForCheckpoint::accept);
             }
         }
@@ -295,14 +293,8 @@ public final class SharedLog {
         }
     }
 
-    private void closeFile() {
-        try {
-            if (file != null) {
-                file.close();
-            }
-        } catch (IOException failure) {
-            LOG.warn("A log segment did not close cleanly: {}", failure.toString());
-        }
-        file = null;
+    private void closeFiles() {
+        blocks.close();
+        marks.close();
     }
 }
