@@ -97,6 +97,9 @@ public final class Recoveries {
                         .setGroup(Topology.METADATA_GROUP)
                         .setHolds("map")
                         .build());
+        if (!outset.getHistory().isEmpty()) {
+            cluster.setHistory(Forks.complete(outset.getHistory(), seen, cluster.getEpoch()));
+        }
         if (outset.getReplacesToken()) {
             cluster.getRepairsBuilder().getRecoveryBuilder().setTokenDue(true);
         }
