@@ -18,6 +18,7 @@ import org.harbinger.index.audit.ContactTotals;
 import org.harbinger.index.audit.QualitySurvey;
 import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.placement.CacheRoom;
 import org.harbinger.index.placement.HeapBudget;
 import org.harbinger.index.probe.Probers;
 import org.harbinger.index.search.Coordinator;
@@ -53,7 +54,9 @@ public final class Shards {
         this.incremental = new IncrementalSearch(coordinator);
         this.relay = new QueryRelay(host, clock, rpc, coordinator, topology);
         BooleanSupplier shortOfHeap = () -> HeapBudget.isShort(HeapBudget.share(replicas.groups(), host.heapBytes()));
-        this.context = new ShardContext(host, clock, rpc, replicas, topology, probers, audit, shortOfHeap);
+        CacheRoom caches = new CacheRoom(host, replicas);
+        this.context =
+                new ShardContext(host, clock, rpc, replicas, topology, probers, audit, shortOfHeap, caches::bytesASlot);
     }
 
     public StateMachine newMachine(Group group) {

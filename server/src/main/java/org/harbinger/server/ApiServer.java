@@ -27,6 +27,7 @@ import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.ReadingsRoute;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
+import org.harbinger.server.routes.ShapeBodies;
 import org.harbinger.server.routes.ShapeSearchRoute;
 import org.harbinger.server.routes.StaticFiles;
 import org.harbinger.server.routes.StopNotice;
@@ -74,7 +75,7 @@ public final class ApiServer implements AutoCloseable {
         Counter incomplete = metrics.counter("answers.incomplete", "Answers to searches that said complete: false");
         SearchRoute searches = new SearchRoute(node, incomplete::increment);
         routes.add(searches.route());
-        ShapeIntake shapes = new ShapeIntake(host);
+        ShapeBodies shapes = new ShapeBodies(node, new ShapeIntake(host));
         routes.add(new ShapeSearchRoute(searches, shapes).route());
         routes.addAll(new SensorRoutes(node).routes());
         routes.addAll(new CatalogRoutes(node).routes());

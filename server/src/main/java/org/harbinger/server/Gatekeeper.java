@@ -50,6 +50,15 @@ final class Gatekeeper implements HttpFront.Guard {
 
     @Override
     public String check(Route.Access access, HttpHeaders headers) {
+        return judge(access, headers, true);
+    }
+
+    @Override
+    public String identify(Route.Access access, HttpHeaders headers) {
+        return judge(access, headers, false);
+    }
+
+    private String judge(Route.Access access, HttpHeaders headers, boolean spends) {
         if (access == Route.Access.ANYONE) {
             return ApiKey.ANONYMOUS;
         }
@@ -72,7 +81,9 @@ final class Gatekeeper implements HttpFront.Guard {
         if (access == Route.Access.PUSHER) {
             return pushKey(metadata, secret).name();
         }
-        if (node.isWarmingUp() && !whileWarmingUp.tryTake(WARMING_UP_REQUESTS_PER_SECOND, System.nanoTime())) {
+        if (spends
+                && node.isWarmingUp()
+                && !whileWarmingUp.tryTake(WARMING_UP_REQUESTS_PER_SECOND, System.nanoTime())) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is warming up; try another, or again in a second");
         }
         if (secret == null && !origins.admit(headers, metadata.servers())) {
@@ -81,7 +92,9 @@ final class Gatekeeper implements HttpFront.Guard {
                     "pages of this site need a key, unless the operator names the site in --allow-origin"
                             + " and any proxy passes on the browser's Host header");
         }
-        return checkApp(metadata, secret);
+        return spends
+                ? checkApp(metadata, secret)
+                : allowanceOf(metadata, secret).app();
     }
 
     @Override
@@ -105,9 +118,8 @@ final class Gatekeeper implements HttpFront.Guard {
         return authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
     }
 
-    /** Judges a push again, and gives the gateway that it is limited to. That is empty for the operator. */
+    /** The gateway that a push which has been let in is limited to. That is empty for the operator. */
     String pushGateway(HttpHeaders headers) {
-        check(Route.Access.PUSHER, headers);
         return bearer(headers) != null
                 ? ""
                 : pushKey(node.topology(), headers.get(API_KEY)).pushGateway();

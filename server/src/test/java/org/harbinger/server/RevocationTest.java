@@ -56,6 +56,9 @@ class RevocationTest {
     private static final HttpClient HTTP = HttpClient.newHttpClient();
     private static final String QUOTA = "{\"queries_per_s\":1000}";
 
+    private static final String TRIANGLE =
+            "{\"intersects\":{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[1,0],[0,1],[0,0]]]}}";
+
     private static RealHost host;
     private static IndexNode node;
     private static StandInToken standIn;
@@ -101,6 +104,23 @@ class RevocationTest {
         } while (status == 503); // This machine may stall too.
 
         assertThat(status).isEqualTo(401);
+    }
+
+    @Test
+    void shouldRefuseABodyThatFollowsItsKeysRevocation() throws IOException {
+        String key = "X-Api-Key: "
+                + operator("PUT", "/v1/keys/slow", "{\"queries_per_s\":9,\"new_secret\":true}")
+                        .path("secret")
+                        .asString();
+
+        int status = sendLate(
+                port,
+                "POST /v1/search?kind=bike-dock&gte=1",
+                key,
+                TRIANGLE,
+                () -> operator("DELETE", "/v1/keys/slow", ""));
+
+        assertThat(status).isIn(401, 503); // This machine may stall too.
     }
 
     @Test
@@ -296,12 +316,21 @@ class RevocationTest {
 
     /** Sends a request's body only once its head has been let in and {@code meanwhile} has run, and gives the status. */
     private static int sendLate(int to, String line, String body, Runnable meanwhile) throws IOException {
+        return sendLate(to, line, "Authorization: Bearer " + token, body, meanwhile);
+    }
+
+    private static int sendLate(int to, String line, String credentials, String body, Runnable meanwhile)
+            throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), to)) {
-            String head = line + " HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token
+            String head = line + " HTTP/1.1\r\nHost: localhost\r\n" + credentials
                     + "\r\nExpect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n";
             socket.getOutputStream().write(head.getBytes(UTF_8));
             BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-            assertThat(in.readLine()).contains(" 100 ");
+            String first = in.readLine();
+            if (first.contains(" 503 ")) {
+                return 503;
+            }
+            assertThat(first).contains(" 100 ");
             assertThat(in.readLine()).isEmpty();
             meanwhile.run();
             socket.getOutputStream().write(body.getBytes(UTF_8));

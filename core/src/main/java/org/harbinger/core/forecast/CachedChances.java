@@ -29,12 +29,13 @@ final class CachedChances {
     private final Latest latest;
     private final Chances chances;
     private final Onset onset;
-    private final ChanceCache present = new ChanceCache(Horizon.PRESENT, this::hasRoom);
+    private final ChanceCache present = new ChanceCache(Horizon.PRESENT, this::isUnderLimit, this::hasRoom);
     private final RecentEdges asked = new RecentEdges();
 
     /** The present's, and each later one that has been asked. */
     private volatile List<ChanceCache> caches = List.of(present);
 
+    private volatile int limitBytesASlot = Integer.MAX_VALUE;
     private long tidiedMillis;
 
     CachedChances(Kind kind, ModelRows rows, Latest latest, Chances chances, Onset onset) {
@@ -105,13 +106,28 @@ final class CachedChances {
                 return cache;
             }
         }
-        ChanceCache added = new ChanceCache(horizon, this::hasRoom);
+        ChanceCache added = new ChanceCache(horizon, this::hasRoom, this::hasRoom);
         caches = Stream.concat(caches.stream(), Stream.of(added)).toList();
         return added;
     }
 
+    private boolean isUnderLimit() {
+        return heapBytes() < (long) limitBytesASlot * rows.slots();
+    }
+
+    /** Nearly every query needs the present's columns, so rarer queries must leave room for those. */
     private boolean hasRoom() {
-        return heapBytes() < (long) MOST_BYTES_A_SLOT * rows.slots();
+        return heapBytes()
+                < (long) Math.min(MOST_BYTES_A_SLOT, limitBytesASlot - Forecaster.USUAL_CACHE_BYTES) * rows.slots();
+    }
+
+    /** As {@link Forecaster#limitCache}. A little excess is let be, or a limit that wavers would empty the caches again and again. */
+    void limit(int bytesASlot) {
+        limitBytesASlot = bytesASlot;
+        long limitBytes = (long) bytesASlot * rows.slots();
+        if (heapBytes() > limitBytes + limitBytes / 8 + (long) SlotPages.SLOTS * MOST_BYTES_A_SLOT) {
+            clear();
+        }
     }
 
     /** Before a reading is learnt, tests what this replica would say of its sensor, at the edges that were asked about. */

@@ -8,20 +8,21 @@ import org.harbinger.core.search.ForecastTime;
 final class ChanceCache {
     final Horizon horizon;
 
-    private final BooleanSupplier hasRoom;
+    private final BooleanSupplier columnsHaveRoom;
+    private final BooleanSupplier sketchesHaveRoom;
     private volatile EdgeColumns columns;
     private volatile SketchTable sketches;
 
-    ChanceCache(Horizon horizon, BooleanSupplier hasRoom) {
+    ChanceCache(Horizon horizon, BooleanSupplier columnsHaveRoom, BooleanSupplier sketchesHaveRoom) {
         this.horizon = horizon;
-        this.hasRoom = hasRoom;
+        this.columnsHaveRoom = columnsHaveRoom;
+        this.sketchesHaveRoom = sketchesHaveRoom;
         columns = newColumns();
-        sketches = new SketchTable(horizon, hasRoom);
+        sketches = new SketchTable(horizon, sketchesHaveRoom);
     }
 
-    /** Nearly every query needs the present's columns, so rarer queries must not be able to take their room. */
     private EdgeColumns newColumns() {
-        return new EdgeColumns(horizon, horizon.isPresent() ? () -> true : hasRoom);
+        return new EdgeColumns(horizon, columnsHaveRoom);
     }
 
     LineTable tableFor(Edges edges) {
@@ -50,14 +51,14 @@ final class ChanceCache {
             columns = newColumns();
         }
         if (sketches.isIdle()) {
-            sketches = new SketchTable(horizon, hasRoom);
+            sketches = new SketchTable(horizon, sketchesHaveRoom);
         }
     }
 
     /** Writer thread only. */
     void clear() {
         columns = newColumns();
-        sketches = new SketchTable(horizon, hasRoom);
+        sketches = new SketchTable(horizon, sketchesHaveRoom);
     }
 
     long heapBytes() {

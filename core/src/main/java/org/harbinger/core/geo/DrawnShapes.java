@@ -4,7 +4,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.harbinger.api.Area;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.PolygonArea;
@@ -12,8 +11,6 @@ import org.harbinger.api.Positions;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.RouteArea;
 import org.locationtech.jts.geom.Coordinate;
-import org.locationtech.jts.operation.valid.IsValidOp;
-import org.locationtech.jts.operation.valid.TopologyValidationError;
 
 /** Checks polygons and routes, and prepares their {@link Shape}s. Thread-safe. */
 public final class DrawnShapes {
@@ -63,32 +60,14 @@ public final class DrawnShapes {
                 _ -> false, _ -> false, _ -> false, drawn -> drawn.points() > FEW_POINTS || pieces(drawn) > FEW_PIECES);
     }
 
-    /** Refuses what an area's own constructor cannot find. It may take a second for the worst polygons. */
+    /** Refuses what an area's own constructor cannot find. It may take seconds for the worst polygons. */
     public static void requireValid(DrawnArea area) {
         Refusal.require(
                 pieces(area) <= MOST_PIECES,
                 DrawnArea.GEOMETRY,
                 "is too long for a buffer: its edges may span 360 degrees in all");
         if (area instanceof PolygonArea drawn) {
-            drawn.polygons().forEach(DrawnShapes::requireValid);
-        }
-    }
-
-    private static void requireValid(PolygonArea.Polygon polygon) {
-        IsValidOp check = new IsValidOp(FlatMap.polygon(polygon));
-        // Shapefiles write a hole that touches its shell in this way, and its meaning is plain.
-        check.setSelfTouchingRingFormingHoleValid(true);
-        TopologyValidationError error = check.getValidationError();
-        if (error != null) {
-            Coordinate near = error.getCoordinate();
-            throw Refusal.invalid(
-                    DrawnArea.GEOMETRY,
-                    String.format(
-                            Locale.ROOT,
-                            "has an invalid polygon: %s near [%.6f, %.6f]",
-                            error.getMessage().toLowerCase(Locale.ROOT),
-                            Math.IEEEremainder(near.x, 360),
-                            near.y));
+            PolygonCheck.requireValid(drawn);
         }
     }
 

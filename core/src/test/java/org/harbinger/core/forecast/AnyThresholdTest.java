@@ -132,6 +132,26 @@ class AnyThresholdTest {
     }
 
     @Test
+    void theCacheShrinksToItsLimitAndStaysThere() {
+        Town town = settled(Kind.BIKE_DOCK);
+        Runnable askMuch = () -> IntStream.rangeClosed(1, 40)
+                .forEach(edge -> IntStream.range(0, town.size).forEach(slot -> {
+                    Range range = Range.atLeast(edge);
+                    lookUp(town, slot, range, town.now + HOUR);
+                    assertThat(lookUp(town, slot, range, town.now))
+                            .isCloseTo(town.forecaster.probability(slot, range, town.now), within(0.05f));
+                }));
+        long limitBytes = 2L * SlotPages.SLOTS * Forecaster.USUAL_CACHE_BYTES;
+        askMuch.run();
+        assertThat(town.forecaster.cacheBytes()).isGreaterThan(4 * limitBytes);
+
+        town.forecaster.limitCache(Forecaster.USUAL_CACHE_BYTES);
+        askMuch.run();
+
+        assertThat(town.forecaster.cacheBytes()).isEqualTo(limitBytes);
+    }
+
+    @Test
     void everyPositionIsThatOfItsOwnEdge() {
         for (int position = 1; position < Axis.NOWHERE; position++) {
             double distance = Math.max(Double.MIN_VALUE, Axis.units(position));

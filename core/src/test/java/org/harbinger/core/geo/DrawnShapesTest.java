@@ -1,6 +1,7 @@
 package org.harbinger.core.geo;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
@@ -14,6 +15,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 import org.harbinger.api.Area;
 import org.harbinger.api.Area.Point;
+import org.harbinger.api.DrawnArea;
 import org.harbinger.api.PolygonArea;
 import org.harbinger.api.Positions;
 import org.harbinger.api.RouteArea;
@@ -175,6 +177,41 @@ class DrawnShapesTest {
         assertThatThrownBy(
                         () -> DrawnShapes.requireValid(RouteArea.of(Positions.ofLonLat(0, 0, 170, 0, 0, 0, 170, 0), 1)))
                 .hasMessageStartingWith("intersects is too long");
+    }
+
+    @Test
+    void onlySoManyHolesMayMeetAtOnePoint() {
+        DrawnShapes.requireValid(wheel(100));
+        assertThatThrownBy(() -> DrawnShapes.requireValid(wheel(200)))
+                .hasMessageStartingWith("intersects has over 50000 pairs of edges that touch, as near [0.");
+    }
+
+    /** As a raster gives them when it is turned into polygons. */
+    @Test
+    void theMostHolesThatFitMayEachTouchTheNext() {
+        List<Positions> rings = new ArrayList<>(List.of(SQUARE));
+        for (int hole = 1; hole < DrawnArea.MAX_POINTS / 5; hole++) {
+            double from = hole / 2048.0;
+            double to = (hole + 1) / 2048.0;
+            rings.add(Positions.ofLonLat(from, from, to, from, to, to, from, to, from, from));
+        }
+        assertThatCode(() -> DrawnShapes.requireValid(PolygonArea.of(rings.toArray(Positions[]::new))))
+                .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aRingOfOneRepeatedPointIsRefused() {
+        assertThatThrownBy(() -> DrawnShapes.requireValid(PolygonArea.of(Positions.ofLonLat(new double[2_000]))))
+                .hasMessageContaining("too few distinct points");
+    }
+
+    private static PolygonArea wheel(int spokes) {
+        List<Positions> rings = new ArrayList<>(List.of(SQUARE));
+        for (int spoke = 0; spoke < spokes; spoke++) {
+            double lon = 0.1 + 0.8 * spoke / spokes;
+            rings.add(Positions.ofLonLat(0.5, 0.5, lon, 0.9, lon + 0.4 / spokes, 0.9, 0.5, 0.5));
+        }
+        return PolygonArea.of(rings.toArray(Positions[]::new));
     }
 
     /** Half are on the antimeridian. */

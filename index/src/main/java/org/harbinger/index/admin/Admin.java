@@ -20,6 +20,10 @@ import org.harbinger.index.metadata.Topology;
  * server's {@link Topology} shows it, and the others' follow within a second. A server joins just by starting.
  */
 public interface Admin {
+
+    /** Every server keeps all gateways in its metadata, at up to 2 kB each. This many fit beside full replicas in the least heap. */
+    int MAX_GATEWAYS = 20_000;
+
     /** The metadata with every change that was acknowledged before the call. */
     CompletableFuture<Topology> currentTopology();
 
@@ -66,6 +70,7 @@ public interface Admin {
     /** Revokes a key's secret, under every name that it has, and says whether there was one. */
     CompletableFuture<Boolean> deleteKey(String name);
 
+    /** Succeeds only once no write under the old token can commit any more. If it is unavailable, the new token may be in force. */
     CompletableFuture<Void> setOperatorTokenHash(String hash);
 
     /** Starts, or calls off, moving every replica away from a server. {@link #status} shows the progress. */

@@ -30,6 +30,12 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
 
     /** The operator's, as in {@link Admin#changeGateways}. */
     static GatewayWrite of(List<Gateway> asked, Set<String> toldToPause, Topology seen) {
+        long added =
+                asked.stream().filter(one -> seen.gateway(one.id()) == null).count();
+        Refusal.require(
+                added == 0 || seen.gateways().size() + added <= Admin.MAX_GATEWAYS,
+                "gateway",
+                "cannot be added: the limit is " + Admin.MAX_GATEWAYS + " in a cluster");
         GatewayWrite write = new GatewayWrite();
         Set<String> heldBefore = heldIn(seen);
         Set<String> heldByRecoveryBefore = heldByRecoveryIn(seen);

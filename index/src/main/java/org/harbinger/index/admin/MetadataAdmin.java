@@ -12,6 +12,7 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
@@ -34,7 +35,7 @@ import org.harbinger.runtime.Host;
 
 /** The {@link Admin} of one server. It passes each operation to the class that carries it out, unless it is one edit of the cluster's entry. */
 public final class MetadataAdmin implements Admin {
-    /** A lost partition of the directory must not keep the operator from replacing a leaked token. */
+    /** A lost partition of the directory must not keep the operator from hearing soon that a leaked token is replaced. */
     private static final long TOKEN_FENCE_NANOS = 5_000_000_000L;
 
     private final Host host;
@@ -189,7 +190,13 @@ public final class MetadataAdmin implements Admin {
                                 Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash))))
                 .thenCompose(saved -> directory
                         .fenceAll(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS))
-                        .exceptionally(_ -> null)));
+                        .exceptionally(failure -> {
+                            throw new Refusal(
+                                    Refusal.Code.UNAVAILABLE,
+                                    "the token is replaced, but writes that were under way with the old one may still be saved;"
+                                            + " repeat this with the new token to be sure: "
+                                            + Futures.cause(failure).getMessage());
+                        })));
     }
 
     @Override

@@ -18,6 +18,7 @@ import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.RefusedRow;
@@ -106,7 +107,7 @@ final class PushWriter {
                 .mapToObj(i -> pushOf(readings.get(i), gateway, nowMillis))
                 .toList();
         openRequests.incrementAndGet();
-        return deadline.untilAll(pushes, UNSETTLED, this::tryAll)
+        return deadline.untilAll(pushes, UNSETTLED, open -> tryAll(open, deadline.arrival()))
                 .whenComplete((_, _) -> openRequests.decrementAndGet())
                 .thenApply(verdicts -> {
                     var late = verdicts.iterator();
@@ -135,12 +136,14 @@ final class PushWriter {
         return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
     }
 
-    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes) {
+    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes, RequestArrival arrival) {
+        arrival.requireToken(metadata.topology().operatorTokenHash());
         new ClosedRows(metadata.topology()).requireOpen(List.of());
         List<Pending> pending = pushes.stream()
                 .map(push -> new Pending(push, new CompletableFuture<>()))
                 .toList();
         if (!pending.isEmpty()) {
+            arrival.noteSent();
             waves.add(pending, openRequests.get() == 1);
         }
         return Futures.each(pending, Pending::verdict);

@@ -91,6 +91,11 @@ public final class HeapBudget {
         return (long) (Math.max(0, GROWTH_SHARE - server.getHeapShare()) * server.getUsableHeapBytes());
     }
 
+    /** What caches may take beside the replicas. The margin is for the writes that come before the caches have shrunk. */
+    static long lendableBytes(Collection<? extends Group> groups, long heapBytes) {
+        return (long) (Math.max(0, FULL_SHARE - RELIEF_MARGIN - share(groups, heapBytes)) * usable(heapBytes));
+    }
+
     private static long emptyBytes(int replicas) {
         return Math.max(0, replicas - REPLICAS_IN_PROCESS) * REPLICA_BYTES;
     }

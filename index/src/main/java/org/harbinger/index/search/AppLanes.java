@@ -14,9 +14,9 @@ import org.harbinger.runtime.Loop;
 
 /**
  * Runs work that is too long for a loop on other threads. Each app has a lane that uses at most half of them, and that
- * goes to the back of their queue after each task. So one app's costly shapes leave room for others. Thread-safe.
+ * goes to the back of their queue after each task. So one app's costly requests leave room for others. Thread-safe.
  */
-final class AppLanes {
+public final class AppLanes {
     /** Work that has waited this long is refused as an overload. */
     private static final long TIMEOUT_NANOS = 2_000_000_000;
 
@@ -26,7 +26,7 @@ final class AppLanes {
     /** Only the operator makes apps, so it stays small. */
     private final Map<String, Lane> lanes = new ConcurrentHashMap<>();
 
-    AppLanes(Host host) {
+    public AppLanes(Host host) {
         this(host.longQueries(), host.clock(), Math.max(1, host.queryLoops().size() / 2));
     }
 
@@ -34,6 +34,11 @@ final class AppLanes {
         this.threads = threads;
         this.clock = clock;
         this.threadsPerLane = threadsPerLane;
+    }
+
+    /** An app's lane, for tasks that do not throw. */
+    public Executor of(String app) {
+        return lanes.computeIfAbsent(app, _ -> new Lane());
     }
 
     /** Completes on {@code loop}. */
@@ -45,8 +50,7 @@ final class AppLanes {
             }
             return work.get();
         };
-        return CompletableFuture.supplyAsync(unlessLate, lanes.computeIfAbsent(app, _ -> new Lane()))
-                .whenCompleteAsync((_, _) -> {}, loop);
+        return CompletableFuture.supplyAsync(unlessLate, of(app)).whenCompleteAsync((_, _) -> {}, loop);
     }
 
     /** Its tasks never throw, since a future catches that. */

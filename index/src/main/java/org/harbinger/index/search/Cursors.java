@@ -1,7 +1,9 @@
 package org.harbinger.index.search;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Base64;
@@ -23,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class Cursors {
     private static final int FORMAT = 1;
 
+    /** {@link ListingCursors} issues none of over 6,500. */
+    private static final int MOST_CHARACTERS = 8_000;
+
+    /** A pin or a name, with its places in the lists and sets of a listing, but without its letters. */
+    private static final long ITEM_BYTES = 100;
+
+    private static final Parser<Cursor> PARSER = DiscardUnknownFieldsParser.wrap(Cursor.parser());
+
     private Cursors() {}
 
     static String encode(Cursor.Builder cursor, Query query) {
@@ -37,6 +47,10 @@ final class Cursors {
     }
 
     static Cursor decode(String text, Query query) {
+        Refusal.require(
+                text.length() <= MOST_CHARACTERS,
+                "cursor",
+                "is damaged: it has over " + MOST_CHARACTERS + " characters");
         Cursor cursor = parse(text);
         if (cursor == null || cursor.getFormat() != FORMAT || !pinsAreInOrder(cursor)) {
             throw Refusal.invalid("cursor", "is damaged: use the `next` link of the page before as it is");
@@ -78,6 +92,15 @@ final class Cursors {
         return whole.build();
     }
 
+    /** What a listing holds for a cursor, which can be twenty times its text. */
+    static long heapBytes(Cursor cursor) {
+        int items = cursor.getPinsCount()
+                + cursor.getListedMoversCount()
+                + cursor.getUnlistedMoversCount()
+                + cursor.getKeptPins().getKeepersCount();
+        return cursor.getSerializedSize() + ITEM_BYTES * items;
+    }
+
     static Refusal expired() {
         return new Refusal(Refusal.Code.EXPIRED, "cursor", "cursor has expired: start again from the first page");
     }
@@ -89,7 +112,7 @@ final class Cursors {
                 return null;
             }
             byte[] body = Arrays.copyOf(bytes, bytes.length - 4);
-            return Checksum.crc32c(body) == ByteBuffer.wrap(bytes).getInt(body.length) ? Cursor.parseFrom(body) : null;
+            return Checksum.crc32c(body) == ByteBuffer.wrap(bytes).getInt(body.length) ? PARSER.parseFrom(body) : null;
         } catch (IllegalArgumentException | InvalidProtocolBufferException _) {
             return null;
         }

@@ -57,7 +57,7 @@ record ListingCursors(PinStore store, Query query, Topology topology, QueryExecu
 
     /** Passes on the cursor that an app sent, with all its pins, or throws a {@link Refusal}. */
     void open(String text, Consumer<Cursor> then) {
-        Cursor cursor = Cursors.decode(text, query);
+        Cursor cursor = held(Cursors.decode(text, query));
         boolean isForeign = cursor.getCluster() != 0
                 && cursor.getCluster() != topology.cluster().getId();
         boolean kindIsNewer = cursor.getFirstGroup() != 0 && cursor.getFirstGroup() < firstGroup();
@@ -75,10 +75,18 @@ record ListingCursors(PinStore store, Query query, Topology topology, QueryExecu
         if (cursor.hasKeptPins()) {
             execution.await(
                     store.find(cursor.getKeptPins(), execution.loop()),
-                    kept -> then.accept(Cursors.unfolded(cursor, kept)));
+                    kept -> then.accept(held(Cursors.unfolded(cursor, kept))));
         } else {
             then.accept(cursor);
         }
+    }
+
+    /** Charges a cursor to its app until the query ends. */
+    private Cursor held(Cursor cursor) {
+        if (!execution.job().hold(Cursors.heapBytes(cursor))) {
+            throw Refusal.overloaded();
+        }
+        return cursor;
     }
 
     private long firstGroup() {

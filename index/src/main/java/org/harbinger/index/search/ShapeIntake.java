@@ -4,18 +4,17 @@ import com.google.common.cache.Cache;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.harbinger.api.DrawnArea;
 import org.harbinger.api.Positions;
+import org.harbinger.api.Refusal;
 import org.harbinger.core.geo.DrawnShapes;
 import org.harbinger.core.geo.ShapeCaches;
-import org.harbinger.index.calls.Futures;
+import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Host;
-import org.harbinger.runtime.Loop;
 
 /** Reads and checks the polygons and routes that apps send. Servers trust those that they get from each other. Thread-safe. */
 public final class ShapeIntake {
-    /** About a hundred points, which take less time to read than to hand to another thread. */
+    /** It takes less time to parse than to hand to another thread. */
     private static final int SMALL_BODY_BYTES = 4 << 10;
 
     /** A body as a key. It has the app too, so that how soon one app is answered tells nothing of another's routes. */
@@ -52,21 +51,53 @@ public final class ShapeIntake {
         this.lanes = new AppLanes(host);
     }
 
-    /** Call it on {@code loop}, where it also completes. It fails with a refusal that names what is wrong. */
-    public CompletableFuture<DrawnArea> read(byte[] body, Function<byte[], DrawnArea> parser, String app, Loop loop) {
+    /**
+     * Call it on the queue's loop, where it also completes. It fails with a refusal that names what is wrong. All of the work is done in
+     * the app's own turns, so that bad shapes delay nobody else.
+     */
+    public CompletableFuture<DrawnArea> read(
+            byte[] body, Function<byte[], DrawnArea> parser, String app, FairQueue queue) {
         Sent sent = new Sent(app, body);
         DrawnArea known = checked.getIfPresent(sent);
         if (known != null) {
             return CompletableFuture.completedFuture(known);
         }
-        Supplier<DrawnArea> reading = () -> {
+        if (body.length > SMALL_BODY_BYTES) {
+            return lanes.run(app, () -> check(sent, parser.apply(body)), queue.loop());
+        }
+        return inTurn(app, queue).thenCompose(_ -> {
             DrawnArea area = parser.apply(body);
-            DrawnShapes.requireValid(area);
-            checked.put(sent, area);
-            return area;
-        };
-        return body.length <= SMALL_BODY_BYTES
-                ? Futures.attempt(() -> CompletableFuture.completedFuture(reading.get()))
-                : lanes.run(app, reading, loop);
+            return DrawnShapes.isIntricate(area)
+                    ? lanes.run(app, () -> check(sent, area), queue.loop())
+                    : CompletableFuture.completedFuture(check(sent, area));
+        });
+    }
+
+    private DrawnArea check(Sent sent, DrawnArea area) {
+        DrawnShapes.requireValid(area);
+        checked.put(sent, area);
+        return area;
+    }
+
+    /** Completes inside a step of the app's line, which is so charged for what follows. */
+    private static CompletableFuture<Void> inTurn(String app, FairQueue queue) {
+        FairQueue.Job job = queue.admit(app, false);
+        if (job == null) {
+            return CompletableFuture.failedFuture(Refusal.overloaded());
+        }
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        job.queue(new FairQueue.Step() {
+            @Override
+            public void run() {
+                job.close();
+                turn.complete(null);
+            }
+
+            @Override
+            public void drop() {
+                turn.completeExceptionally(Refusal.overloaded());
+            }
+        });
+        return turn;
     }
 }

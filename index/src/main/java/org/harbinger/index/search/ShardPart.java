@@ -33,6 +33,9 @@ record ShardPart(
         String leader,
         long entry) {
 
+    /** Its id and its places are shared with the shard, unless it came from another server. */
+    private static final long MOVER_BYTES = 200;
+
     /** How far a part can be trusted. The order is part of the wire format. */
     enum Standing {
         /** It holds everything committed before the query began. */
@@ -96,6 +99,10 @@ record ShardPart(
                 wants,
                 leader,
                 entry);
+    }
+
+    long heapBytes() {
+        return rows.heapBytes() + Waits.heapBytes(wants) + MOVER_BYTES * movers.size();
     }
 
     boolean wantsReads() {

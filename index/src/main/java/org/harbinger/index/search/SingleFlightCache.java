@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -15,8 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Work is renewed before its life is over, and at once if it has failed. Until the new result is ready callers get the old one, so steady callers
  * never wait for the work, unless it takes longer than the time between renewal and the end of life.
+ *
+ * <p>Results are bounded by their bytes. Work under way is not counted here, since it belongs to a request.
  */
 final class SingleFlightCache<K, V> {
+
+    /** An entry with its key, which may have the longest filter. */
+    static final long ENTRY_BYTES = 4 << 10;
+
     private record Work<V>(long startedNanos, long startedMillis, CompletableFuture<V> result) {
         /** Only the wall clock counts a suspend, and it may have been set back. */
         long nanosBefore(Work<V> later) {
@@ -30,22 +37,24 @@ final class SingleFlightCache<K, V> {
     private final Clock clock;
     private final long renewalNanos;
     private final long lifeNanos;
-    private final int mostKeys;
+    private final long mostBytes;
+    private final ToLongFunction<V> heapBytes;
     private final Map<K, Entry<V>> recent = new ConcurrentHashMap<>();
 
+    /** At least what the results take. Those that have been replaced count until the next sweep. Guarded by this. */
+    private long bytes;
+
     /** Both times count from the start of a piece of work. No caller gets work that was older than its life. */
-    SingleFlightCache(Clock clock, long renewalNanos, long lifeNanos, int mostKeys) {
+    SingleFlightCache(Clock clock, long renewalNanos, long lifeNanos, long mostBytes, ToLongFunction<V> heapBytes) {
         this.clock = clock;
         this.renewalNanos = renewalNanos;
         this.lifeNanos = lifeNanos;
-        this.mostKeys = mostKeys;
+        this.mostBytes = mostBytes;
+        this.heapBytes = heapBytes;
     }
 
     /** Completes on {@code loop}, which may be before the work that this call started has ended. */
     CompletableFuture<V> get(K key, Loop loop, Supplier<CompletableFuture<V>> start) {
-        if (recent.size() >= mostKeys) {
-            recent.clear();
-        }
         Work<V> fresh = new Work<>(clock.monotonicNanos(), clock.wallMillis(), new CompletableFuture<>());
         Entry<V> entry = recent.merge(
                 key,
@@ -61,9 +70,31 @@ final class SingleFlightCache<K, V> {
                 } else {
                     fresh.result.completeExceptionally(failure);
                 }
+                count(fresh);
             });
         }
         return soonest(entry, fresh).result.whenCompleteAsync((_, _) -> {}, loop);
+    }
+
+    /** Past the bound it drops what has outlived its life, and if that frees too little, everything. */
+    private synchronized void count(Work<V> ended) {
+        bytes += bytesOf(ended);
+        if (bytes <= mostBytes) {
+            return;
+        }
+        recent.values().removeIf(entry -> entry.newest.nanosBefore(ended) >= lifeNanos);
+        bytes = recent.values().stream()
+                .mapToLong(entry -> bytesOf(entry.newest) + (entry.before == null ? 0 : bytesOf(entry.before)))
+                .sum();
+        if (bytes > mostBytes / 2) {
+            recent.clear();
+            bytes = 0;
+        }
+    }
+
+    private long bytesOf(Work<V> work) {
+        return ENTRY_BYTES
+                + (work.result.state() == Future.State.SUCCESS ? heapBytes.applyAsLong(work.result.resultNow()) : 0);
     }
 
     private Work<V> soonest(Entry<V> entry, Work<V> fresh) {

@@ -1,14 +1,13 @@
 package org.harbinger.index.shard;
 
 import org.harbinger.api.Names;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {
     /** Its columns, its model and the planner's notes. */
     private static final long SLOT_BYTES = 391;
-    /** Its cached forecasts. They take more only while queries ask about many thresholds. */
-    private static final long USUAL_CACHE_BYTES = 64;
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;
@@ -22,9 +21,7 @@ final class Footprint {
     static long of(ShardState state) {
         SensorTable table = state.table;
         return table.slots() * (SLOT_BYTES + (table.mayHave(SensorTable.REPORTS) ? ARM_BYTES : 0))
-                + Math.max(
-                        table.slots() * USUAL_CACHE_BYTES,
-                        state.contents.forecaster().cacheBytes())
+                + (long) table.slots() * Forecaster.USUAL_CACHE_BYTES
                 + table.textBytes()
                 + (table.slots() - table.size()) * DEPARTURE_BYTES
                 + table.outOfServiceTimes() * INTERVAL_BYTES

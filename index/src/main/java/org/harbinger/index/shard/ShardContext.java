@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
@@ -36,6 +37,7 @@ public final class ShardContext {
     private final ShardLeader.Factory leaders;
     private final ContactLog contacts;
     private final BooleanSupplier shortOfHeap;
+    private final IntSupplier cacheBytesASlot;
     private final ShiftAlerts alerts;
     private final DemandGossip demand;
     private final AtomicBoolean compacting = new AtomicBoolean();
@@ -48,7 +50,8 @@ public final class ShardContext {
             Supplier<Topology> topology,
             ShardLeader.Factory leaders,
             ContactLog contacts,
-            BooleanSupplier shortOfHeap) {
+            BooleanSupplier shortOfHeap,
+            IntSupplier cacheBytesASlot) {
         this.host = host;
         this.clock = clock;
         this.replicas = replicas;
@@ -56,6 +59,7 @@ public final class ShardContext {
         this.leaders = leaders;
         this.contacts = contacts;
         this.shortOfHeap = shortOfHeap;
+        this.cacheBytesASlot = cacheBytesASlot;
         this.alerts = new ShiftAlerts(clock, rpc, replicas, topology, leaders::batched);
         this.demand = new DemandGossip(clock, rpc, replicas, topology, leaders);
     }
@@ -86,6 +90,11 @@ public final class ShardContext {
 
     DemandGossip demand() {
         return demand;
+    }
+
+    /** What a sensor's cached forecasts may take now. */
+    int cacheBytesASlot() {
+        return cacheBytesASlot.getAsInt();
     }
 
     boolean isShortOfHeap() {

@@ -35,6 +35,7 @@ final class ShardUpkeep {
     void run(ShardState state, Topology metadata, boolean leading) {
         state.contents.movers().forgetOld(clock.monotonicNanos());
         state.contents.search().evidence().setMaxAgeSeconds(metadata.maxAgeSeconds(state.kindSpec.getName()));
+        state.contents.forecaster().limitCache(context.cacheBytesASlot());
         context.demand().share(group, leading, state.contents.planner());
         context.alerts().tell(group, state.contents.forecaster().alerts());
         if (leading) {

@@ -90,8 +90,10 @@ class RecoveryTokenTest {
         loseTwo();
         runUntil(recover("new"), this::hasSavedNewToken);
 
-        cluster.await(cluster.admin().setOperatorTokenHash("by hand"));
+        Refusal unfenced = cluster.refusal(cluster.admin().setOperatorTokenHash("by hand"));
 
+        assertThat(unfenced).hasMessageStartingWith("the token is replaced, but");
+        assertThat(metadata().operatorTokenHash()).isEqualTo("by hand");
         assertThat(metadata().isRecovering()).isTrue();
         assertThat(OperatorTokens.replacedByRecovery(metadata())).isEmpty();
     }

@@ -40,7 +40,7 @@ class FailedStepTest {
     @Test
     void sharedWorkFailsEveryoneWhoSharesItAndNobodyLater() {
         SingleFlightCache<String, String> shared =
-                new SingleFlightCache<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 10);
+                new SingleFlightCache<>(RealHost.CLOCK, Long.MAX_VALUE, Long.MAX_VALUE, 1 << 20, _ -> 0);
         CompletableFuture<String> work = new CompletableFuture<>();
         CompletableFuture<String> first = shared.get("key", inline, () -> work);
         CompletableFuture<String> second = shared.get("key", inline, CompletableFuture::new);

@@ -26,7 +26,8 @@ class SingleFlightCacheTest {
     private final Simulation simulation = new Simulation(1);
     private final Loop loop = simulation.observer().loops().getFirst();
     private final Clock clock = simulation.observer().clock();
-    private final SingleFlightCache<String, Long> shared = new SingleFlightCache<>(clock, RENEWAL_NANOS, LIFE_NANOS, 8);
+    private final SingleFlightCache<String, Long> shared =
+            new SingleFlightCache<>(clock, RENEWAL_NANOS, LIFE_NANOS, 8 * SingleFlightCache.ENTRY_BYTES, _ -> 0);
     private final List<Call> calls = new ArrayList<>();
     private int started;
 
@@ -59,6 +60,23 @@ class SingleFlightCacheTest {
         simulation.runFor(Duration.ofMillis(500));
         callAndPause(100, 200);
         assertThat(calls).singleElement().matches(call -> call.waitedNanos >= 100 * MILLI);
+    }
+
+    @Test
+    void largeResultsAreKeptOnlyUpToTheirBytes() {
+        SingleFlightCache<Integer, Long> large =
+                new SingleFlightCache<>(clock, RENEWAL_NANOS, LIFE_NANOS, 10 << 20, bytes -> bytes);
+        loop.execute(() -> {
+            for (int call = 0; call < 200; call++) {
+                var _ = large.get(Math.min(call, 199 - call), loop, () -> {
+                    started++;
+                    return CompletableFuture.completedFuture(1L << 20);
+                });
+            }
+        });
+        simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(started).isBetween(190, 200);
     }
 
     private void callAndPause(long workMillis, long pauseMillis) {

@@ -48,7 +48,8 @@ class UnconfirmedReadsTest {
             new RecentRefusals(clock),
             () -> {
                 throw new UnsupportedOperationException();
-            });
+            },
+            1 << 20);
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Loop loop = new Loop() {

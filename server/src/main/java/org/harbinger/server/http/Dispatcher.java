@@ -4,19 +4,15 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.metadata.ApiKey;
 
 /** Takes whole requests from the connections, and runs their handlers. A search queues for its loop in the index. */
 final class Dispatcher implements AutoCloseable {
-    private static final int MAX_BLOCKING_REQUESTS = 1024;
 
     private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
-    private final Semaphore blockingSlots = new Semaphore(MAX_BLOCKING_REQUESTS);
-    /** Half of those that are not kept for the operator are kept for apps with keys. */
-    private final Semaphore keylessSlots = new Semaphore(MAX_BLOCKING_REQUESTS / 4);
+    private final HandlerSlots slots = new HandlerSlots();
 
     /** Runs a request's handler if there is room, and hands over its reply on the connection's loop. */
     void serve(Route route, Request request, Consumer<Reply> handled) {
@@ -36,23 +32,16 @@ final class Dispatcher implements AutoCloseable {
     }
 
     private CompletableFuture<Reply> serveBlocking(Route.Blocking handler, Request request, Route.Access access) {
-        // Half of the slots are kept for the operator.
-        boolean crowded = !access.isOperatorOnly() && blockingSlots.availablePermits() <= MAX_BLOCKING_REQUESTS / 2;
-        int keylessTaken = request.caller().equals(ApiKey.ANONYMOUS) ? 1 : 0;
-        if (crowded || !keylessSlots.tryAcquire(keylessTaken)) {
-            throw Refusal.overloaded();
-        }
-        if (!blockingSlots.tryAcquire()) {
-            keylessSlots.release(keylessTaken);
+        String caller = switch (access) {
+            case ANYONE -> HttpFront.STRANGER;
+            case APP, PUSHER -> request.caller();
+            case OPERATOR, RECOVERING_OPERATOR -> ApiKey.OPERATOR;
+        };
+        if (!slots.tryTake(caller)) {
             throw Refusal.overloaded();
         }
         return CompletableFuture.supplyAsync(() -> replyOf(handler, request), workers)
-                .whenCompleteAsync(
-                        (_, _) -> {
-                            blockingSlots.release();
-                            keylessSlots.release(keylessTaken);
-                        },
-                        request.loop());
+                .whenCompleteAsync((_, _) -> slots.release(caller), request.loop());
     }
 
     private static Reply replyOf(Route.Blocking handler, Request request) {

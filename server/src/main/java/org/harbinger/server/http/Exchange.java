@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request and its reply, in either version of HTTP, on their connection's loop: head, body, handler, reply.
  *
- * <p>A request is judged by its head, so a body is kept only for a caller who may send one. What it holds is charged to
- * that caller until it is {@linkplain #finish finished} and its handler has returned.
+ * <p>A request is judged by its head, so a body is kept only for a caller who may send one. It is judged again once
+ * the body has come, and only then spends its quota, so nobody can save up requests that were let in. What it holds is charged to
+ * its caller until it is {@linkplain #finish finished} and its handler has returned.
  */
 abstract class Exchange {
     private static final AsciiString GENERATION = AsciiString.cached(ClusterGeneration.HEADER);
@@ -40,7 +41,7 @@ abstract class Exchange {
 
     /** Null unless the request was let in, and is still being read. */
     private @Nullable RequestBody body;
-    /** Null for a search, which has its own, and for writes, the operator's requests and health checks, which never wait. */
+    /** Null for a search, which has its own, and for most writes, the operator's requests and health checks, which never wait. */
     private FairQueue.@Nullable Job job;
 
     /** Null unless the reply is a stream. */
@@ -89,7 +90,9 @@ abstract class Exchange {
             }
             // Taken first, so that an answer from old data never bears a generation joined meanwhile.
             generation = front.guard().generation();
-            String caller = front.guard().check(route.access(), headers);
+            String caller = route.takesBody()
+                    ? front.guard().identify(route.access(), headers)
+                    : front.guard().check(route.access(), headers);
             memory.chargeTo(caller, route.access());
             if (route.access() != Route.Access.ANYONE) {
                 turn.calledBy(caller);
@@ -113,7 +116,14 @@ abstract class Exchange {
             Parameters parameters = (heeded ? url : new Url(url.path(), "")).parameters();
             parameters.allowOnly(route.parameters());
             body = new RequestBody(route, declaredBytes, memory);
-            request = new Request(caller, headers, parameters, match.pathValue(), this::reply, lane.loop(), receipt);
+            request = new Request(
+                    front.callerOf(caller, route.access(), headers),
+                    headers,
+                    parameters,
+                    match.pathValue(),
+                    this::reply,
+                    lane.loop(),
+                    receipt);
             return null;
         } catch (RuntimeException e) {
             return Reply.failure(e);
@@ -138,6 +148,14 @@ abstract class Exchange {
         Request whole = request;
         if (taken == null || whole == null || body == null) {
             return;
+        }
+        if (taken.takesBody()) {
+            try {
+                front.guard().check(taken.access(), whole.headers());
+            } catch (RuntimeException e) {
+                reply(Reply.failure(e));
+                return;
+            }
         }
         whole.append(body.whole());
         body = null;
@@ -192,8 +210,17 @@ abstract class Exchange {
         turn.handlingEnded();
         if (finished) {
             memory.release();
+        } else if (job == null && request != null && isLongWork(reply)) {
+            job = lane.queue().readmit(request.caller());
         }
         reply(reply);
+    }
+
+    /** The report on a push can have half a million lines, and each is made on the loop. */
+    private boolean isLongWork(Reply reply) {
+        return route != null
+                && route.access() == Route.Access.PUSHER
+                && reply.content().heapBytes() > Content.PIECE_BYTES;
     }
 
     /** Does nothing after the first reply, or once the client has left. */

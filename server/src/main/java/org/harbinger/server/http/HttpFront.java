@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.search.AppLanes;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Descriptors;
 import org.harbinger.runtime.FairQueue;
@@ -76,7 +77,13 @@ public final class HttpFront implements AutoCloseable {
 
     /** Lets a request in and names its caller, or throws a {@link Refusal}. Called on every loop. */
     public interface Guard {
+        /** Called once for each request, when it is whole, so that it may spend the caller's quota. */
         String check(Route.Access access, HttpHeaders headers);
+
+        /** The same, but it spends nothing, and may be called at any time. */
+        default String identify(Route.Access access, HttpHeaders headers) {
+            return check(access, headers);
+        }
 
         /** The {@link ClusterGeneration} to state in the reply to a request that arrives now, if there is any. */
         default @Nullable AsciiString generation() {
@@ -105,6 +112,7 @@ public final class HttpFront implements AutoCloseable {
     private final ExecutorService handshakes;
 
     private final Dispatcher dispatcher = new Dispatcher();
+    private final AppLanes longWork;
     private final ByteBudget budget;
     private final Footprint.Newcomers newcomers = new Footprint.Newcomers();
 
@@ -120,6 +128,7 @@ public final class HttpFront implements AutoCloseable {
             RealHost host, Function<Loop, FairQueue> queues, List<Route> routes, Guard guard, Observer observer) {
         this.budget = queues.apply(host.queryLoops().getFirst()).budget();
         this.host = host;
+        this.longWork = new AppLanes(host);
         this.router = new Router(routes);
         this.guard = guard;
         this.observer = observer;
@@ -208,6 +217,10 @@ public final class HttpFront implements AutoCloseable {
                 || cause instanceof DecoderException)) {
             LOG.error("A connection failed", cause);
         }
+    }
+
+    Request.Caller callerOf(String name, Route.Access access, HttpHeaders headers) {
+        return new Request.Caller(name, () -> guard.identify(access, headers), longWork.of(name));
     }
 
     Dispatcher dispatcher() {

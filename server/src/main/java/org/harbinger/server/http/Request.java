@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -24,7 +25,15 @@ public final class Request {
     /** It needs no escaping in JSON, and cannot make a link lead to another host. */
     private static final Pattern PLAIN_PATH = Pattern.compile("(?!.*//)/[\\w.~%/-]{0,200}");
 
-    private final String caller;
+    /**
+     * Who sent a request.
+     *
+     * @param judge throws a refusal if the request's key or token no longer allows it
+     * @param lane where its long work takes turns with other callers'
+     */
+    record Caller(String name, Runnable judge, Executor lane) {}
+
+    private final Caller caller;
     private final HttpHeaders headers;
     private final Parameters parameters;
     private final String pathValue;
@@ -36,7 +45,7 @@ public final class Request {
     private volatile boolean abandoned;
 
     Request(
-            String caller,
+            Caller caller,
             HttpHeaders headers,
             Parameters parameters,
             String pathValue,
@@ -54,7 +63,24 @@ public final class Request {
 
     /** Who sent it, as the {@link HttpFront.Guard} named them. */
     public String caller() {
-        return caller;
+        return caller.name;
+    }
+
+    /** Refuses the request if its key has been revoked, or its token replaced, since it was let in. */
+    public void requireStillAllowed() {
+        caller.judge.run();
+    }
+
+    /**
+     * Does some milliseconds of work in the caller's turn, unless the client has hung up. Not for a loop to call.
+     *
+     * <p>Nothing preempts a handler's virtual thread, so a few that computed for long would stop all others.
+     */
+    public void inTurn(Runnable work) {
+        if (abandoned) {
+            throw hungUp();
+        }
+        CompletableFuture.runAsync(work, caller.lane).join();
     }
 
     public HttpHeaders headers() {

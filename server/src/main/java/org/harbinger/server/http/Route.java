@@ -70,6 +70,10 @@ public record Route(
         return access == Access.ANYONE && handler instanceof OnLoop;
     }
 
+    boolean takesBody() {
+        return maxBodyBytes > 0;
+    }
+
     public Route taking(String... names) {
         return new Route(method, path, access, List.of(names), maxBodyBytes, handler);
     }

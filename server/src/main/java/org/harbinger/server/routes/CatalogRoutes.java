@@ -199,7 +199,7 @@ public final class CatalogRoutes {
         List<GatewayLine> lines = JsonLines.parse(
                         request.body(),
                         fields -> new GatewayLine(fields.id("id"), saysPause(fields), replacement(fields, null)))
-                .all();
+                .all(Admin.MAX_GATEWAYS);
         Set<String> toldToPause = lines.stream()
                 .filter(GatewayLine::saysPause)
                 .map(GatewayLine::id)

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.server.http.Reply;
@@ -27,6 +29,14 @@ final class JsonLines<T> {
     static final int MAX_ROWS = 500_000;
     static final int MAX_LINE_BYTES = 256 << 10;
     private static final int MAX_BATCH_BYTES = 4 << 20;
+
+    // One turn's work. A line that is not JSON takes about 10 microseconds.
+    private static final int ROWS_A_TURN = 512;
+    private static final int BYTES_A_TURN = 256 << 10;
+
+    // So little is not worth a turn.
+    private static final int FEW_ROWS = 128;
+    private static final int FEW_BYTES = 32 << 10;
 
     private final byte[] body;
     private final Function<Fields, T> reader;
@@ -61,10 +71,14 @@ final class JsonLines<T> {
         return parsed;
     }
 
-    private void note(int line, int start, int end) {
-        if (starts.size() == MAX_ROWS) {
-            throw new Refusal(Refusal.Code.TOO_LARGE, "body", "body must hold at most " + MAX_ROWS + " rows");
+    private static void requireAtMost(long mostRows, int rows) {
+        if (rows > mostRows) {
+            throw new Refusal(Refusal.Code.TOO_LARGE, "body", "body must hold at most " + mostRows + " rows");
         }
+    }
+
+    private void note(int line, int start, int end) {
+        requireAtMost(MAX_ROWS, starts.size() + 1);
         starts.add(start);
         ends.add(end);
         lines.add(line);
@@ -83,7 +97,8 @@ final class JsonLines<T> {
     }
 
     /** All of them at once, for a small body. Refuses it if any cannot be read. */
-    List<T> all() {
+    List<T> all(long mostRows) {
+        requireAtMost(mostRows, starts.size());
         List<BulkReport.RefusedLine> refused = refused();
         if (!refused.isEmpty()) {
             BulkReport.RefusedLine bad = refused.getFirst();
@@ -120,20 +135,20 @@ final class JsonLines<T> {
     /** Hands the rows to {@code write} in batches, one after another, and reports on every line. */
     Reply writeTo(Request request, Function<List<T>, CompletableFuture<Registry.BulkResult>> write) {
         BulkOutcome outcome = new BulkOutcome(starts.size(), this::refusedLine);
-        long[] order = order();
+        long[] order = order(request);
         for (int from = 0; from < order.length; ) {
             int to = endOfBatch(order, from);
             IntArrayList rows = new IntArrayList();
             List<T> batch = new ArrayList<>();
-            for (; from < to; from++) {
-                int row = (int) order[from];
+            inTurns(request, order, from, to, row -> {
                 try {
                     batch.add(read(row));
                     rows.add(row);
                 } catch (Refusal why) {
                     outcome.refuse(row, why);
                 }
-            }
+            });
+            from = to;
             if (!batch.isEmpty()) {
                 outcome.add(request.write(() -> write.apply(batch)), rows::getInt);
             }
@@ -145,21 +160,43 @@ final class JsonLines<T> {
      * Each row's number, under the hash of its id if there are several batches. So rows with one id stay together and in
      * order, and the registry sees when they contradict each other.
      */
-    private long[] order() {
+    private long[] order(Request request) {
         boolean several = starts.size() > Registry.MAX_BATCH || body.length > MAX_BATCH_BYTES;
         long[] order = new long[starts.size()];
-        Arrays.setAll(order, row -> (several ? (long) Objects.hashCode(idOf(row)) << 32 : 0) | row);
-        Arrays.sort(order);
+        Arrays.setAll(order, row -> row);
+        if (several) {
+            inTurns(request, order, 0, order.length, row -> order[row] |= (long) Objects.hashCode(idOf(row)) << 32);
+            Arrays.sort(order);
+        }
         return order;
     }
 
-    private int endOfBatch(long[] order, int from) {
-        int full = from;
-        for (long bytes = 0;
-                full < order.length && full - from < Registry.MAX_BATCH && bytes < MAX_BATCH_BYTES;
-                full++) {
-            bytes += ends.getInt((int) order[full]) - starts.getInt((int) order[full]);
+    /** Has {@code parse} take some of the rows, a few in each of the caller's turns. */
+    private void inTurns(Request request, long[] order, int from, int to, IntConsumer parse) {
+        boolean few = starts.size() <= FEW_ROWS && body.length <= FEW_BYTES;
+        for (int start = from; start < to; ) {
+            int end = Math.min(to, endOfRun(order, start, ROWS_A_TURN, BYTES_A_TURN));
+            LongStream run = Arrays.stream(order, start, end);
+            Runnable work = () -> run.forEach(entry -> parse.accept((int) entry));
+            if (few) {
+                work.run();
+            } else {
+                request.inTurn(work);
+            }
+            start = end;
         }
+    }
+
+    private int endOfRun(long[] order, int from, int mostRows, int enoughBytes) {
+        int end = from;
+        for (long bytes = 0; end < order.length && end - from < mostRows && bytes < enoughBytes; end++) {
+            bytes += ends.getInt((int) order[end]) - starts.getInt((int) order[end]);
+        }
+        return end;
+    }
+
+    private int endOfBatch(long[] order, int from) {
+        int full = endOfRun(order, from, Registry.MAX_BATCH, MAX_BATCH_BYTES);
         int end = full;
         while (end > from && end < order.length && order[end] >> 32 == order[end - 1] >> 32) {
             end--;

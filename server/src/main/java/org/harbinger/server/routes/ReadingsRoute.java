@@ -1,8 +1,12 @@
 package org.harbinger.server.routes;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.index.IndexNode;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.server.http.Reply;
+import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.PushLines;
 
@@ -10,16 +14,24 @@ import org.harbinger.wire.PushLines;
 public final class ReadingsRoute {
     private ReadingsRoute() {}
 
-    /**
-     * {@code gatewayOf} gives the gateway that a request's key is limited to. It is asked once the body has come, since the key may
-     * have been revoked meanwhile.
-     */
+    /** {@code gatewayOf} gives the gateway that a request's key is limited to. */
     public static Route of(IndexNode node, Function<HttpHeaders, String> gatewayOf) {
         return Route.of("POST " + PushLines.PATH, Route.Access.PUSHER, request -> {
                     String gateway = gatewayOf.apply(request.headers());
-                    return JsonLines.parse(request.body(), PushLines::read)
-                            .writeTo(request, batch -> node.registry().push(batch, gateway));
+                    // Each try of each batch judges the key again.
+                    return new RequestArrival(
+                                    node.clock(), 0, _ -> request.requireStillAllowed(), RequestArrival.Terms.NONE)
+                            .during(() -> push(node, request, gateway));
                 })
                 .withBodyUpTo(JsonLines.MAX_BYTES);
+    }
+
+    /** A batch cannot be taken out of the shards' queues. So it is awaited, and stays charged to its caller, even if the client leaves. */
+    private static Reply push(IndexNode node, Request request, String gateway) {
+        return JsonLines.parse(request.body(), PushLines::read)
+                .writeTo(
+                        request,
+                        batch -> CompletableFuture.completedFuture(
+                                node.registry().push(batch, gateway).join()));
     }
 }

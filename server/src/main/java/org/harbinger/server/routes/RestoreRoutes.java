@@ -101,10 +101,16 @@ public final class RestoreRoutes {
 
     private Map<String, Integer> gateways(Request request) {
         List<Gateway> saved = JsonLines.parse(request.body(), fields -> Bodies.gateway(fields, null))
-                .all();
+                .all(mostGateways());
         boolean mayRun = request.parameters().flag("may_run");
         request.write(() -> admin.restoreGateways(saved, mayRun));
         return Map.of("saved", saved.size());
+    }
+
+    /** A backup by an earlier release may have more than the limit, and is taken by a heap that has room for them. */
+    private static long mostGateways() {
+        return Math.max(
+                Admin.MAX_GATEWAYS, Admin.MAX_GATEWAYS * Runtime.getRuntime().maxMemory() / (512 << 20));
     }
 
     private Map<String, Boolean> begin(Request request) {

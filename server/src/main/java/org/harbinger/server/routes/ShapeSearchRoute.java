@@ -1,7 +1,6 @@
 package org.harbinger.server.routes;
 
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.index.search.ShapeIntake;
 import org.harbinger.runtime.Loop;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
@@ -10,7 +9,7 @@ import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 
 /** A search whose area, a polygon or a route, is in its body. Once that has been read it goes on like any other. */
-public record ShapeSearchRoute(SearchRoute searches, ShapeIntake shapes) implements Route.OnLoop {
+public record ShapeSearchRoute(SearchRoute searches, ShapeBodies shapes) implements Route.OnLoop {
     public Route route() {
         return Route.onLoop("POST " + SearchUrl.PATH, Route.Access.APP, this)
                 .taking(SearchUrl.PARAMETERS.toArray(String[]::new))
@@ -24,7 +23,7 @@ public record ShapeSearchRoute(SearchRoute searches, ShapeIntake shapes) impleme
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
-        return shapes.read(request.body(), SearchBody::parse, request.caller(), request.loop())
+        return shapes.read(request)
                 .thenCompose(area -> searches.search(request, SearchUrl.parse(request.parameters(), area)));
     }
 }

@@ -12,7 +12,6 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.index.IndexNode;
-import org.harbinger.index.search.ShapeIntake;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
@@ -39,13 +38,13 @@ public final class WatchRoute {
     public record Totals(LongAdder open, LongAdder blind, IntConsumer onBytesSent, Runnable onCutOff) {}
 
     private final IndexNode node;
-    private final ShapeIntake shapes;
+    private final ShapeBodies shapes;
     private final Function<HttpHeaders, Permit> permits;
     private final Totals totals;
     private volatile boolean stopping;
 
     /** {@code permits} gives one for a request's credentials, or throws a refusal. */
-    public WatchRoute(IndexNode node, ShapeIntake shapes, Function<HttpHeaders, Permit> permits, Totals totals) {
+    public WatchRoute(IndexNode node, ShapeBodies shapes, Function<HttpHeaders, Permit> permits, Totals totals) {
         this.totals = totals;
         this.node = node;
         this.shapes = shapes;
@@ -57,8 +56,8 @@ public final class WatchRoute {
                 .filter(name -> !List.of("cursor", "format", "slack_m").contains(name))
                 .toArray(String[]::new);
         Route.OnLoop plain = request -> open(request, SearchUrl.parse(request.parameters()));
-        Route.OnLoop drawn = request -> shapes.read(request.body(), SearchBody::parse, request.caller(), request.loop())
-                .thenCompose(area -> open(request, SearchUrl.parse(request.parameters(), area)));
+        Route.OnLoop drawn = request ->
+                shapes.read(request).thenCompose(area -> open(request, SearchUrl.parse(request.parameters(), area)));
         return List.of(
                 Route.onLoop("GET " + WatchEncoder.PATH, Route.Access.APP, plain)
                         .taking(parameters),

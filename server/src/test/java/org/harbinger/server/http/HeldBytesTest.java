@@ -253,7 +253,9 @@ class HeldBytesTest {
     @ValueSource(booleans = {false, true})
     void requestsUnderWayLeaveRoomForKeysAndTheOperator(boolean http2) throws IOException {
         fillSlots(http2, "/slow", ApiKey.ANONYMOUS, 256);
-        fillSlots(http2, "/slow", "app", 512);
+        fillSlots(http2, "/slow", "app", 480);
+        fillSlots(http2, "/slow", "another", 508);
+        fillSlots(http2, "/slow", ApiKey.OPERATOR, 1_024);
         fillSlots(http2, "/slow-for-the-operator", "operator", 1_024);
 
         assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");

@@ -122,12 +122,15 @@ class HeldUpLimitsTest {
     @ValueSource(booleans = {false, true})
     void requestsUnderWayLeaveRoomForKeysAndTheOperator(boolean http2) throws Exception {
         Map<String, String> app = newApp();
+        Map<String, String> other = newApp();
         List<Callable<String>> held = new ArrayList<>();
         server.pull(Lever.STOP_CLOCK);
         server.pull(Lever.HOLD_HANDLERS);
 
         fillSlots(http2, "/v1/sensors/bike-dock0", Map.of(), held, 256);
-        fillSlots(http2, "/v1/sensors/bike-dock0", app, held, 512);
+        fillSlots(http2, "/v1/sensors/bike-dock0", app, held, 480);
+        fillSlots(http2, "/v1/sensors/bike-dock0", other, held, 508);
+        fillSlots(http2, "/v1/sensors/bike-dock0", Map.of("authorization", "Bearer " + server.token), held, 1_024);
         fillSlots(http2, "/v1/settings", Map.of("authorization", "Bearer " + server.token), held, 1_024);
 
         assertThat(ask(http2, "/healthz", Map.of())).contains("ok");

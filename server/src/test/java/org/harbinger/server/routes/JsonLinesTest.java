@@ -21,6 +21,6 @@ class JsonLinesTest {
     }
 
     private static List<String> idsIn(String body) {
-        return JsonLines.parse(body.getBytes(UTF_8), fields -> fields.id("id")).all();
+        return JsonLines.parse(body.getBytes(UTF_8), fields -> fields.id("id")).all(2);
     }
 }

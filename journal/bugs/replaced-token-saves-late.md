@@ -1,0 +1,16 @@
+# Writes under a replaced token were saved late
+
+**Found by** an independent check of 0.3.0 on real servers: `lab/bugs/recovery/replaced_token_saves_late.py`.
+
+**How it showed.** Two of five disks stalled. About 30 removals under the old token were saved after `replace-token` had reported success.
+
+**Cause.** The replacement raises a fence in each partition of the directory. It gave that up after 5 s, and said nothing.
+
+**Fix.** The token is still replaced at once, so a lost partition cannot keep a leaked token alive. But the request succeeds only when every fence stands, and otherwise gets a 503 that says what is left. The command then repeats it with the new token.
+Retrying the fence in the background would not do: the old writes are ahead of it in the log.
+
+Pushes pass no fence. They are now judged before each try, but one that is already queued for a stalled shard can still be saved.
+
+**Test.** `ReplacedTokenTest`. One case of `RecoveryTokenTest` expected success while the directory had no majority, and now expects the 503.
+
+**Cost.** While a partition of the directory is down, `replace-token` ends with an error although the new token works.

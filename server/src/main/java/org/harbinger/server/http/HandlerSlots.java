@@ -1,0 +1,49 @@
+package org.harbinger.server.http;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.harbinger.index.metadata.ApiKey;
+
+/**
+ * Bounds the requests that have a thread of their own. The operator's room is apart from everybody else's. Each other caller may
+ * have a share of what the rest leave, so the one that has most is refused first. Thread-safe.
+ */
+final class HandlerSlots {
+
+    private static final int ALL_SLOTS = 1024;
+    private static final int SHARED_SLOTS = ALL_SLOTS / 2;
+
+    /** Without the operator. Only the operator makes callers, so it stays small. */
+    private final Map<String, Integer> takenByCaller = new HashMap<>();
+
+    private int shared;
+    private int operators;
+
+    /** After true, call {@link #release}. */
+    synchronized boolean tryTake(String caller) {
+        if (shared + operators >= ALL_SLOTS || !(caller.equals(ApiKey.OPERATOR) || isWithinShare(caller))) {
+            return false;
+        }
+        count(caller, 1);
+        return true;
+    }
+
+    synchronized void release(String caller) {
+        count(caller, -1);
+    }
+
+    private boolean isWithinShare(String caller) {
+        int own = takenByCaller.getOrDefault(caller, 0);
+        int eighths = caller.equals(ApiKey.ANONYMOUS) || caller.equals(HttpFront.STRANGER) ? 4 : 7;
+        return 8 * own < eighths * (SHARED_SLOTS - (shared - own));
+    }
+
+    private void count(String caller, int more) {
+        if (caller.equals(ApiKey.OPERATOR)) {
+            operators += more;
+        } else {
+            shared += more;
+            takenByCaller.merge(caller, more, Integer::sum);
+        }
+    }
+}

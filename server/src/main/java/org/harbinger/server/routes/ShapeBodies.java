@@ -1,0 +1,21 @@
+package org.harbinger.server.routes;
+
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.DrawnArea;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.search.ShapeIntake;
+import org.harbinger.server.http.Request;
+import org.harbinger.wire.SearchBody;
+
+/** Reads the polygon or the route in the body of a search or a watch. */
+public record ShapeBodies(IndexNode node, ShapeIntake intake) {
+
+    /** A large shape can take seconds, so its caller is judged again afterwards. */
+    CompletableFuture<DrawnArea> read(Request request) {
+        return intake.read(request.body(), SearchBody::parse, request.caller(), node.queueOf(request.loop()))
+                .thenApply(area -> {
+                    request.requireStillAllowed();
+                    return area;
+                });
+    }
+}
