@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""The feed gateway refuses the count of a busy valet station, which the import would allow.
+
+Page: docs/reference/import-formats.md: "A valet station's capacity counts as unknown", since GBFS defines it as
+unlimited. docs/sensors/gbfs.md offers the import and the gateway as two ways to register the same stations.
+
+Steps: A valet station with 10 docks has no bikes, and then 64.
+
+Expected: It matches a search for 5 bikes.
+
+Got: It stays rejected on its old count. The log says "value is far more than the sensor's capacity".
+
+Cause: StationRegistrar.draftOf ignores is_valet_station, which JsonRows heeds. Kind.accepts then refuses a count that
+is far over the capacity.
+
+With --control, the station states no capacity. Exits with 1 while the fault is there, 0 when it is not, and 2 if the
+set-up failed.
+"""
+
+import http.server
+import json
+import os
+import sys
+import time
+
+import rig
+
+CONTROL = "--control" in sys.argv
+
+
+def feed_file(stations, ttl, **more):
+    return {"last_updated": int(time.time()), "ttl": ttl, "data": {"stations": stations}, **more}
+
+
+def follow(r, information, status):
+    """Serves a feed and follows it. Each function gives a file, or an HTTP status and headers."""
+    files = {"/station_information.json": information, "/station_status.json": status}
+    links = [{"name": path[1:-5], "url": f"http://127.0.0.1:{rig.DEVICE_PORT}{path}"} for path in files]
+    files["/gbfs.json"] = lambda: {"data": {"en": {"feeds": links}}}
+
+    class Feed(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            file = files[self.path]()
+            code, headers, body = (*file, b"") if isinstance(file, tuple) else (200, {}, json.dumps(file).encode())
+            self.send_response(code)
+            for name, value in {**headers, "Content-Length": len(body)}.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(body)
+
+    rig.serve(rig.DEVICE_PORT, Feed)
+    start(r, "--gbfs", f"http://127.0.0.1:{rig.DEVICE_PORT}/gbfs.json")
+
+
+def start(r, *options):
+    os.environ["HARBINGER_TOKEN"] = r.token
+    r._spawn("g", "gateway", "g", "--url", f"http://127.0.0.1:{rig.BASE + 1}", *options)
+    rig.until(lambda: "ready" in open(r.folder + "/g.log").read(), "the gateway")
+
+
+def warnings(r):
+    return [line.strip() for line in open(r.folder + "/g.log") if "WARN " in line]
+
+
+def row(r, id, query="kind=bike-dock&gte=5"):
+    """A sensor's row in a search."""
+    answer = r.must("GET", "/v1/search?" + query)
+    rows = answer["candidates"] + [{"label": "rejected", **other} for other in answer["rejected"]]
+    return next((found for found in rows if found["id"] == id), {"label": "absent"})
+
+
+def soon(test, seconds):
+    end = time.time() + seconds
+    while not test() and time.time() < end:
+        time.sleep(0.5)
+    return bool(test())
+
+
+def check(r):
+    state = {"bikes": 0}
+    place = {"station_id": "arena", "name": "Arena", "lat": 51.5, "lon": -0.12, "is_valet_station": True}
+    follow(
+        r,
+        lambda: feed_file([place if CONTROL else {**place, "capacity": 10}], 3600),
+        lambda: feed_file(
+            [{"station_id": "arena", "num_bikes_available": state["bikes"], "last_reported": int(time.time())}], 1
+        ),
+    )
+    state["bikes"] = 64
+    held = soon(lambda: row(r, "arena").get("reading", {}).get("value") == 64, 20)
+    print("The feed says 64 bikes, and the search says", row(r, "arena"), warnings(r))
+    return held
+
+
+class OneServer(rig.Rig):
+    def create(self):
+        self.start(1)
+        rig.until(lambda: self.call("GET", "/v1/status")[0], "the server")
+        self.command("create")
+        self.heal()
+
+
+if __name__ == "__main__":
+    try:
+        with OneServer(1, heap="500m") as cluster:
+            held = check(cluster)
+    except Exception as failure:
+        print("The set-up failed:", repr(failure))
+        sys.exit(2)
+    print("Held." if held else "BROKEN.")
+    sys.exit(0 if held else 1)

@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""One source's ordinary pushes get the operator, other sources, apps and `/metrics` refused with 429.
+
+Promise: P68 (docs/reference/limits.md: of 1,024 other requests "half are kept for the operator, and a quarter for
+apps with keys", and only callers over their share get a 429).
+
+Steps: 1,000 connections with one push key each push 100 good readings at a time, wait for the reply and obey
+Retry-After. Others make a few requests a second. With --control there are 400 connections, which keep the server
+just as busy.
+
+Expected: only that source is refused. Got: about 60% of these get a 429: the operator's pushes and GETs of a sensor
+or of the kinds, another source's single pushes, an app's GETs of a sensor, and `/metrics`.
+
+Cause: Dispatcher.serveBlocking gives the reserved half by the route's access and not by the caller, so the operator
+has none on routes that others may use too. And the other 512 slots have no share for each key. Pushes have no quota,
+and skip the FairQueue.
+
+How often: every run.
+"""
+
+import collections
+import http.client
+import multiprocessing
+import threading
+import time
+
+from common import CONTROL, Lone, now, require, run
+from rig import BASE
+
+PROCESSES, THREADS, SECONDS = 4, 100 if CONTROL else 250, 25
+
+
+def source(key):
+    """Each thread pushes 100 good readings, waits for the reply, and obeys Retry-After."""
+    end = time.time() + SECONDS
+
+    def push():
+        connection = http.client.HTTPConnection("127.0.0.1", BASE + 1, timeout=40)
+        while time.time() < end:
+            taken = now()
+            try:
+                connection.request(
+                    "POST",
+                    "/v1/readings",
+                    "".join(f'{{"id":"bay-{i}","value":1,"taken_at":"{taken}"}}\n' for i in range(100)).encode(),
+                    key,
+                )
+                reply = connection.getresponse()
+                reply.read()
+                time.sleep(float(reply.getheader("Retry-After", 0)))
+            except (OSError, http.client.HTTPException):
+                connection.close()
+
+    for _ in range(THREADS):
+        threading.Thread(target=push).start()
+        time.sleep(1 / THREADS)
+
+
+def check():
+    with Lone(heap="900m") as rig:
+        rig.add_gateway()
+        rig.register(
+            [
+                {
+                    "id": f"bay-{i}",
+                    "kind": "parking-bay",
+                    "lat": 51.5,
+                    "lon": i * 1e-4,
+                    "gateway": "g",
+                    "reads_per_hour": 0,
+                }
+                for i in range(100)
+            ]
+            + [{"id": "weir", "kind": "river-gauge", "lat": 51.5, "lon": 0, "gateway": "g", "reads_per_hour": 0}]
+        )
+        busy, quiet, app = rig.key("busy", push="g"), rig.key("quiet", push="g"), rig.key("app", queries_per_s=100)
+
+        def reading():
+            return [{"id": "weir", "value": 1, "taken_at": now()}]
+
+        calls = {
+            "the operator's GET of a sensor": lambda: rig.call("GET", "/v1/sensors/weir"),
+            "the operator's GET of the kinds": lambda: rig.call("GET", "/v1/kinds"),
+            "the operator's push": lambda: rig.call("POST", "/v1/readings", reading()),
+            "another source's push": lambda: rig.call("POST", "/v1/readings", reading(), headers=quiet),
+            "an app's GET of a sensor": lambda: rig.call("GET", "/v1/sensors/weir", headers=app),
+            "/metrics": lambda: rig.call("GET", "/metrics", headers={}),
+        }
+        require(all(call()[0] == 200 for call in calls.values()), "a request failed beforehand")
+        sources = [multiprocessing.Process(target=source, args=[busy], daemon=True) for _ in range(PROCESSES)]
+        [process.start() for process in sources]
+        statuses, end = collections.defaultdict(collections.Counter), time.time() + SECONDS - 2
+        time.sleep(3)
+        while time.time() < end:
+            for name, call in calls.items():
+                statuses[name][call()[0]] += 1
+                time.sleep(0.03)
+        [process.terminate() for process in sources]
+        for name, counts in statuses.items():
+            print(f"{name}: {dict(counts)}")
+        return any(counts[429] for counts in statuses.values())
+
+
+run(check)
