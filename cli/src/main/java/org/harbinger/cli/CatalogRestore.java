@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
@@ -66,7 +67,7 @@ final class CatalogRestore {
         restoreSettings(present);
         restoreKeys(present);
         restoreKinds(present);
-        restoreGateways(present, oldClusterStopped);
+        restoreGateways(present, used, oldClusterStopped);
         addPlaceholders(used);
         return List.copyOf(notes);
     }
@@ -197,13 +198,19 @@ final class CatalogRestore {
     }
 
     /** They run only where no other cluster can be reading the same sensors. */
-    private void restoreGateways(Catalog present, boolean oldClusterStopped) {
-        boolean pausesAll = !isOwn() && !oldClusterStopped && !hasSensors();
-        restore(pausesAll ? saved.gateways() : lacking(saved.gateways(), present.gateways(), Gateway::id), isOwn());
+    private void restoreGateways(Catalog present, Set<String> used, boolean oldClusterStopped) {
+        restore(lacking(saved.gateways(), present.gateways(), Gateway::id), isOwn());
         if (oldClusterStopped && !isOwn()) {
             return;
         }
-        List<String> paused = pausedThoughRan();
+        Set<String> theirs = Stream.concat(
+                        used.stream(), saved.gateways().stream().map(Gateway::id))
+                .collect(Collectors.toSet());
+        List<Gateway> shared = present.gateways().stream()
+                .filter(here -> !isOwn() && theirs.contains(here.id()))
+                .toList();
+        restore(shared, false);
+        List<String> paused = pausedThoughRan(shared);
         note(PAUSED, paused);
         if (!paused.isEmpty() && !isOwn()) {
             notes.add(
@@ -221,12 +228,12 @@ final class CatalogRestore {
             return List.of();
         }
         restore(saved.gateways(), true);
-        List<String> paused = pausedThoughRan();
+        List<String> paused = pausedThoughRan(List.of());
         return paused.isEmpty() ? List.of() : List.of(line(PAUSED, paused));
     }
 
-    private List<String> pausedThoughRan() {
-        Set<String> ran = saved.gateways().stream()
+    private List<String> pausedThoughRan(List<Gateway> hereBefore) {
+        Set<String> ran = Stream.concat(saved.gateways().stream(), hereBefore.stream())
                 .filter(gateway -> !gateway.paused())
                 .map(Gateway::id)
                 .collect(Collectors.toSet());

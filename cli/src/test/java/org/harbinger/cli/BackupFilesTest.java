@@ -235,7 +235,7 @@ class BackupFilesTest {
             server.operator.putKind(Kind.BIKE_DOCK).join();
 
             RestoreBasis released = new RestoreBasis("", 0, true, List.of());
-            new CatalogRestore(server.operator, head, released).run(Set.of("g"), false);
+            new CatalogRestore(server.operator, head, released).run(Set.of("g"), true);
 
             assertThat(BackupCommand.catalogOf(server.operator)).isEqualTo(usual);
         }
