@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.eclipse.californium.core.coap.CoAP;
 import org.eclipse.californium.core.coap.MediaTypeRegistry;
 import org.eclipse.californium.core.coap.Message;
@@ -44,10 +45,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A device that is registered again may keep the conditions that it has, as libcoap does. So conditions change in two
  * probes: the first cancels, and the next arms.
+ *
+ * <p>The servers give an arm's share of the budget back when this says that the arm has ended. An answer that comes apart from
+ * its acknowledgement may be an earlier request's, so that takes a message with the request's own id.
  */
 final class CoapLink implements DeviceLink, AutoCloseable {
     /** MAX_TRANSMIT_SPAN (RFC 7252, 4.8.2): a notification may be repeated for this long, and no copy says which it is. */
     static final long REPEAT_SPAN_MILLIS = 45_000;
+
+    /** MAX_LATENCY (RFC 7252, 4.8.2): a datagram may be on its way for this long. */
+    private static final long LONGEST_TRANSIT_MILLIS = 100_000;
 
     private static final int MAX_PAYLOAD_BYTES = 1_024;
     private static final int REGISTER = 0;
@@ -63,6 +70,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     private record Key(SocketAddress device, Token token) {}
 
+    private record MessageOf(Key key, int id) {}
+
     /** A request that is out, and the observation that is to follow it. */
     private static final class Exchange {
         final int messageId;
@@ -73,6 +82,11 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         Exchange(int messageId, @Nullable Observation next) {
             this.messageId = messageId;
             this.next = next;
+        }
+
+        /** Once it is over. */
+        Optional<Response> answer() {
+            return response.join();
         }
     }
 
@@ -88,7 +102,11 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     /** Those that a device has said are over. One that is in neither may be left from before a restart. */
     private final Set<Key> ended = ConcurrentHashMap.newKeySet();
 
-    private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
+    /** Registrations that were not acknowledged, and so may yet arrive after a cancel. */
+    private final Recent<Key> inTransit;
+
+    /** Answers that came apart from their acknowledgements. A device repeats one until it hears ours (RFC 7252, 4.5). */
+    private final Recent<MessageOf> taken;
 
     CoapLink(InetSocketAddress own, Tokens tokens, Clock clock, Addresses addresses, Reports reports)
             throws IOException {
@@ -96,6 +114,8 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         this.socket = new CoapSocket(own);
         this.ids = new MessageIds(clock, tokens);
         this.clock = clock;
+        this.inTransit = new Recent<>(clock, LONGEST_TRANSIT_MILLIS);
+        this.taken = new Recent<>(clock, Observation.EXCHANGE_LIFETIME_MILLIS);
         this.tokens = tokens;
         this.reports = reports;
         socket.start(this::receive);
@@ -105,14 +125,19 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     public Optional<Answer> ask(Device device, Duration patience) throws IOException {
         Request request = get(device.url());
         request.setConfirmable(false).setToken(Bytes.createBytes(random, Tokens.BYTES));
-        return exchange(request, null, patience).map(response -> answerIn(response, OptionalLong.empty()));
+        return exchange(request, null, patience).answer().map(response -> answerIn(response, OptionalLong.empty()));
     }
 
-    /** Sends an arm or a cancel. If the device may hold other conditions than the arm's, it sends a cancel for those. */
-    Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience) throws IOException {
+    /**
+     * Sends an arm or a cancel. If the device may hold other conditions than the arm's, it sends a cancel for those.
+     *
+     * @param endpoint first takes a number that stands for the request's address, port and token
+     */
+    Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience, LongConsumer endpoint)
+            throws IOException {
         Request request = observing(device, tokens.of(sensor, device));
         Key key = keyOf(request);
-        endpoints.put(sensor, tokens.endpoint(sensor, device, socket.sourceFor(key.device())));
+        endpoint.accept(tokens.endpoint(sensor, device, socket.sourceFor(key.device())));
         Observation old = observations.get(key);
         boolean forgotten = arm.getReplaces() && old == null && !ended.contains(key);
         if (forgotten) {
@@ -122,24 +147,23 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                         cancel(unkeyed, List.of(), Hold.CANCELLED, patience).answer(), Hold.UNKNOWN);
             }
         }
-        boolean tooDear = arm.getEdgesCount() > 0 && Conditions.gapMillis(arm) == 0;
+        boolean unfit =
+                arm.getEdgesCount() > 0 && (Conditions.gapMillis(arm) == 0 || (old != null && old.seemsRefused));
         if (arm.getEdgesCount() == 0
-                || tooDear
+                || unfit
                 || forgotten
                 || (old != null && !old.conditions.equals(Conditions.of(arm)))) {
             return cancel(
-                    request,
-                    old == null ? List.of() : old.conditions,
-                    tooDear ? Hold.REFUSED : Hold.CANCELLED,
-                    patience);
+                    request, old == null ? List.of() : old.conditions, unfit ? Hold.REFUSED : Hold.CANCELLED, patience);
         }
         Observation next = new Observation(sensor, device, Conditions.of(arm), seq, arm.getMostReports());
         next.conditions.forEach(request.getOptions().setObserve(REGISTER)::addUriQuery);
-        Optional<Response> answer = exchange(request, next, patience);
+        Optional<Response> answer = exchange(request, next, patience).answer();
         if (answer.filter(CoapLink::isObserved).isPresent()) {
             return armed(answer, Conditions.HOLD);
         }
-        boolean refused = answer.filter(CoapLink::endsObserving).isPresent();
+        next.seemsRefused = answer.filter(CoapLink::endsObserving).isPresent();
+        boolean refused = next.seemsRefused && answer.orElseThrow().getType() == CoAP.Type.ACK;
         return armed(answer, refused ? end(key, Hold.REFUSED) : Hold.UNKNOWN);
     }
 
@@ -148,21 +172,21 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         return observations.values().removeIf(held -> !devices.isAt(held.sensor, held.url));
     }
 
-    /** Stands for the address, port and token of the sensor's last arm or cancel; 0 before the first. */
-    long endpoint(String sensor) {
-        return endpoints.getOrDefault(sensor, 0L);
-    }
-
     /** A cancel repeats the conditions of what it cancels (section 3.6). */
     private Armed cancel(Request request, List<String> conditions, Hold ifConfirmed, Duration patience)
             throws IOException {
         conditions.forEach(request.getOptions().setObserve(DEREGISTER)::addUriQuery);
-        Optional<Response> answer = exchange(request, null, patience);
-        boolean confirmed = answer.filter(CoapLink::endsObserving).isPresent();
+        Exchange exchange = exchange(request, null, patience);
+        Optional<Response> answer = exchange.answer();
+        boolean confirmed =
+                exchange.acknowledged && answer.filter(CoapLink::endsObserving).isPresent();
         return armed(answer, confirmed ? end(keyOf(request), ifConfirmed) : Hold.UNKNOWN);
     }
 
     private Hold end(Key key, Hold hold) {
+        if (inTransit.contains(key)) {
+            return Hold.UNKNOWN;
+        }
         ended.add(key);
         observations.remove(key);
         return hold.single();
@@ -213,8 +237,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         };
     }
 
-    private Optional<Response> exchange(Request request, @Nullable Observation next, Duration patience)
-            throws IOException {
+    private Exchange exchange(Request request, @Nullable Observation next, Duration patience) throws IOException {
         Key key = keyOf(request);
         Exchange exchange =
                 new Exchange(ids.take(request.getDestinationContext().getPeerAddress(), request.isConfirmable()), next);
@@ -222,9 +245,13 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         exchanges.put(key, exchange);
         try {
             socket.send(request.setMID(exchange.messageId), key.device());
-            return exchange.response
+            var _ = exchange.response
                     .completeOnTimeout(Optional.empty(), patience.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
+            if (next != null && !exchange.acknowledged) {
+                inTransit.add(key);
+            }
+            return exchange;
         } finally {
             if (exchanges.remove(key, exchange) && next != null) {
                 observations.put(key, next); // Only the answer may have been lost.
@@ -245,11 +272,23 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         Exchange open = exchanges.get(key);
         Observation observation = observations.get(key);
         boolean inAcknowledgement = response.getType() == CoAP.Type.ACK;
+        MessageOf identity = new MessageOf(key, response.getMID());
+        if (!inAcknowledgement && taken.contains(identity)) {
+            socket.answer(response, from, unknownCriticalOption(response).isEmpty());
+            return;
+        }
         boolean answers = open != null
                 && (inAcknowledgement ? response.getMID() == open.messageId : open.acknowledged || observation == null);
         if (open != null && answers && exchanges.remove(key, open)) {
-            if (open.next != null && isObserved(response)) {
-                open.next.begin(response.getOptions().getObserve(), nowMillis());
+            if (inAcknowledgement) {
+                open.acknowledged = true;
+            } else if (response.isConfirmable()) {
+                taken.add(identity);
+            }
+            if (open.next != null) {
+                if (isObserved(response)) {
+                    open.next.begin(response.getOptions().getObserve(), nowMillis());
+                }
                 observations.put(key, open.next);
             }
             socket.answer(response, from, unknownCriticalOption(response).isEmpty());

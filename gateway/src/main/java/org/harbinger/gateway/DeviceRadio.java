@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.DeviceLink.Answer;
@@ -25,6 +26,10 @@ import org.slf4j.LoggerFactory;
 /** Reaches real devices. Each transmission is one request, on a virtual thread of its own. */
 public final class DeviceRadio implements Radio, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
+
+    /** HTTP reaches no arm that a device took over CoAP, whose endpoints are odd. */
+    private static final long HTTP_ENDPOINT = 2;
+
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
     private static final Reply UNLISTED = new Reply(Result.RESULT_UNKNOWN_SENSOR, 0, OptionalLong.empty());
 
@@ -41,6 +46,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     private final Addresses addresses;
     private final HttpLink http;
     private final CoapLink coap;
+    private final Map<String, Long> endpoints = new ConcurrentHashMap<>();
     private volatile Devices devices;
     private volatile @Nullable Listener listener;
 
@@ -111,9 +117,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
         start(sensor, devices, done, (device, sentMillis) -> {
             if (!device.isCoap()) {
+                endpoints.put(sensor, HTTP_ENDPOINT);
                 return replyIn(device, http.ask(device, patience), sentMillis).with(Hold.REFUSED);
             }
-            CoapLink.Armed armed = coap.arm(sensor, device.url(), seq, arm, patience);
+            CoapLink.Armed armed =
+                    coap.arm(sensor, device.url(), seq, arm, patience, endpoint -> endpoints.put(sensor, endpoint));
             if (!devices.isAt(sensor, device.url())) {
                 dropUnlistedArms();
             }
@@ -133,7 +141,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     @Override
     public long endpoint(String sensor) {
-        return coap.endpoint(sensor);
+        return endpoints.getOrDefault(sensor, 0L);
     }
 
     @Override

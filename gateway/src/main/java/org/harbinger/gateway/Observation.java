@@ -11,13 +11,16 @@ final class Observation {
     private static final int HALF_OF_ALL_NUMBERS = 1 << 23;
     private static final long REORDERING_MILLIS = 128_000;
     /** After this a device may use a message's id again (RFC 7252, 4.4). */
-    private static final long EXCHANGE_LIFETIME_MILLIS = 247_000;
+    static final long EXCHANGE_LIFETIME_MILLIS = 247_000;
 
     private static final int NONE = -1;
 
     final String sensor;
     final URI url;
     final List<String> conditions;
+
+    /** An answer without Observe has followed the registration, but may belong to an earlier request. Any thread. */
+    volatile boolean seemsRefused;
 
     private final long lastSeq;
     private long seq;

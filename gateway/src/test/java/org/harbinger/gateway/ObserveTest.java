@@ -2,6 +2,7 @@ package org.harbinger.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.BindException;
@@ -23,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.eclipse.californium.core.coap.CoAP;
+import org.eclipse.californium.core.coap.EmptyMessage;
 import org.eclipse.californium.core.coap.Message;
 import org.eclipse.californium.core.coap.Request;
 import org.eclipse.californium.core.coap.Response;
@@ -159,6 +161,84 @@ class ObserveTest implements Radio.Listener {
                     .containsExactly(1, 1, 0);
             assertThat(requests.getFirst().getTokenBytes()).isEqualTo(Tokens.unkeyed("s", URI.create(device.url())));
             assertThat(requests.get(1).getToken()).isEqualTo(requests.get(2).getToken());
+        }
+    }
+
+    @Test
+    void aRepeatOfACancelsAnswerIsNotTakenForTheNextArms() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            assertThat(answerSeparately(device, send(radio, 1, CANCEL), 10)).isEqualTo(Hold.CANCELLED.single());
+
+            CompletableFuture<Reply> reply = send(radio, 65, ARM);
+            device.acknowledge(device.receive());
+            device.send(CoAP.Type.CON, 10, null, "7");
+            assertThat(device.receive().getType()).isEqualTo(CoAP.Type.ACK);
+            device.send(CoAP.Type.CON, 11, 1, "7");
+
+            assertThat(reply.join().hold()).isEqualTo(Conditions.HOLD);
+        }
+    }
+
+    /** It may be the answer to an earlier cancel, whose first copies were lost. */
+    @Test
+    void aSeparateRefusalCountsOnlyOnceACancelIsConfirmed() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            assertThat(answerSeparately(device, send(radio, 1, ARM), 10)).isEqualTo(Hold.UNKNOWN);
+            assertThat(answerSeparately(device, send(radio, 65, ARM), 11)).isEqualTo(Hold.REFUSED.single());
+            assertThat(device.request.getOptions().getObserve()).as("a cancel").isEqualTo(1);
+        }
+    }
+
+    @Test
+    void anAnswerConfirmsNoCancelThatTheDeviceHasNotAcknowledged() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(radio, 1, CANCEL);
+            device.receive();
+            device.send(CoAP.Type.CON, 10, null, "7");
+
+            assertThat(reply.join().hold()).isEqualTo(Hold.UNKNOWN);
+        }
+    }
+
+    @Test
+    void aCancelThatMayHaveOvertakenItsArmConfirmsNothing() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            send(radio, 1, ARM).join();
+            device.receive();
+
+            assertThat(answerSeparately(device, send(radio, 65, CANCEL), 10)).isEqualTo(Hold.UNKNOWN);
+        }
+    }
+
+    private static Hold answerSeparately(Script device, CompletableFuture<Reply> reply, int id) throws IOException {
+        device.acknowledge(device.receive());
+        device.send(CoAP.Type.CON, id, null, "7");
+        device.receive();
+        return reply.join().hold();
+    }
+
+    @Test
+    void anHttpUrlHasAnotherEndpointThanTheArmThatWentBeforeIt() throws Exception {
+        HttpServer http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        http.start();
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(radio, 1, ARM);
+            device.send(CoAP.Type.ACK, device.receive().getMID(), 1, "7");
+            reply.join();
+            long armed = radio.endpoint("s");
+
+            URI url = URI.create("http://127.0.0.1:" + http.getAddress().getPort() + "/bikes");
+            radio.replaceDevices(Map.of("s", new Device(url, ReplyFormat.UNDECLARED)));
+            send(radio, 65, CANCEL).join();
+
+            assertThat(radio.endpoint("s")).isNotIn(armed, 0L);
+        } finally {
+            http.stop(0);
         }
     }
 
@@ -353,6 +433,13 @@ class ObserveTest implements Radio.Listener {
             Message message = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
             request = message.getType() == CoAP.Type.CON ? message : request;
             return message;
+        }
+
+        void acknowledge(Message message) throws IOException {
+            Message empty =
+                    new EmptyMessage(CoAP.Type.ACK).setMID(message.getMID()).setToken(Token.EMPTY);
+            packet.setData(new UdpDataSerializer().getByteArray(empty));
+            socket.send(packet);
         }
 
         void send(CoAP.Type type, int id, Integer observe, String value) throws IOException {
