@@ -37,11 +37,20 @@ final class Crossings<A> {
     /** Keeps a crossing, and says who should have it now. */
     List<A> add(Arm arm, Outcome outcome, long nowMillis) {
         bySensor.put(outcome.getSensor(), new Unsaved(arm, outcome, nowMillis));
-        watchers.values().removeIf(watcher -> nowMillis - watcher.sinceMillis > WATCH_MILLIS);
+        watchers.values().removeIf(watcher -> nowMillis - watcher.sinceMillis > HeldArms.LEASE_MILLIS);
         return watchers.values().stream()
-                .filter(watcher -> covers(watcher.watch, arm))
+                .filter(watcher -> nowMillis - watcher.sinceMillis <= WATCH_MILLIS && covers(watcher.watch, arm))
                 .map(Watcher::asker)
                 .toList();
+    }
+
+    /** When a server last asked for an arm's crossings, or 0 if none has lately. */
+    long lastWatchedMillis(Arm arm) {
+        return watchers.values().stream()
+                .filter(watcher -> covers(watcher.watch, arm))
+                .mapToLong(Watcher::sinceMillis)
+                .max()
+                .orElse(0);
     }
 
     void saved(SensorSeq saved) {

@@ -2,6 +2,7 @@ package org.harbinger.protocol;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Probe;
@@ -11,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The arms that a relay has sent, and whether each sensor keeps to its own. For the relay's loop. */
 final class HeldArms {
+    /**
+     * An arm that no server has watched for this long ends at its next report. The servers may have turned to another process,
+     * and then keep back no more than that report. It outlasts a failover, and ends before they give up on a deleted gateway.
+     */
+    static final long LEASE_MILLIS = 180_000;
+
     /** Reports reach a busy or paused gateway closer together than they left, so it allows this many over the burst. */
     private static final int SLACK = 2;
     /** As CoAP's MAX_RETRANSMIT (RFC 7252, 4.8). */
@@ -28,9 +35,15 @@ final class HeldArms {
         Arm arm = Arm.getDefaultInstance();
         long probeSeq;
         long reportSeq;
+        long sentMillis;
         long heardMillis;
         /** When the sensor has all its savings again, by what was heard. */
         long savedUpMillis;
+
+        /** Whether it saves a single report, and if so when it has earned the next. */
+        boolean savesOne;
+
+        long singleSavedMillis;
 
         int edges;
         int side;
@@ -59,8 +72,12 @@ final class HeldArms {
         Held held = bySensor.computeIfAbsent(probe.getSensor(), _ -> new Held());
         held.former =
                 new Former(held.arm, held.probeSeq, held.heardMillis, held.edges, held.side, held.over, held.told);
+        if (held.arm.getGapMs() != probe.getArm().getGapMs()) {
+            held.singleSavedMillis = 0;
+        }
         held.arm = probe.getArm();
         held.probeSeq = probe.getSeq();
+        held.sentMillis = nowMillis;
         held.heardMillis = nowMillis;
         held.edges = probe.getArm().getEdgesCount();
         held.side = UNKNOWN_SIDE;
@@ -75,6 +92,9 @@ final class HeldArms {
         }
         Former former = held.former;
         held.former = null;
+        if (reply.hold().arming() == Arming.ARMING_ARMED) {
+            held.savesOne = reply.hold().burst() == 1;
+        }
         if (reply.result() == Result.RESULT_BUSY && former != null) {
             goBack(held, former);
         } else if (held.reportSeq < probe.getSeq()) {
@@ -115,14 +135,16 @@ final class HeldArms {
 
     /** Null for a report that no arm of this boot asked for. */
     @Nullable
-    Verdict heard(String sensor, long seq, Radio.Reply reply, long nowMillis) {
+    Verdict heard(String sensor, long seq, Radio.Reply reply, long nowMillis, ToLongFunction<Arm> lastWatchedMillis) {
         Held held = bySensor.get(sensor);
         if (held == null || seq > held.probeSeq + held.arm.getMostReports()) {
             return null;
         }
-        boolean wasOver = held.over || nowMillis - held.heardMillis > held.arm.getLifeMs();
+        boolean wasOver = held.over
+                || nowMillis - held.heardMillis > held.arm.getLifeMs()
+                || nowMillis - Math.max(held.sentMillis, lastWatchedMillis.applyAsLong(held.arm)) > LEASE_MILLIS;
         boolean isNews = seq > held.reportSeq;
-        boolean affordable = spend(held, nowMillis);
+        boolean affordable = spend(held, nowMillis) && (!isNews || !held.savesOne || spendSingle(held, nowMillis));
         held.repeats = isNews ? 0 : held.repeats + 1;
         if (isNews && seq > held.probeSeq) {
             int side = sideOf(held, reply);
@@ -145,6 +167,14 @@ final class HeldArms {
         long savedUpMillis = Math.max(held.savedUpMillis, nowMillis) + gapMillis;
         boolean affordable = savedUpMillis - nowMillis <= (held.arm.getBurst() + SLACK) * gapMillis;
         held.savedUpMillis = affordable ? savedUpMillis : held.savedUpMillis;
+        return affordable;
+    }
+
+    /** Such a sensor's longer gap pays for the tries that nobody hears. One report may seem early, since the last came late. */
+    private static boolean spendSingle(Held held, long nowMillis) {
+        long gapMillis = Radio.Hold.singleGapMillis(held.arm.getGapMs(), held.arm.getBurst());
+        boolean affordable = held.singleSavedMillis - nowMillis <= gapMillis;
+        held.singleSavedMillis = Math.max(held.singleSavedMillis, nowMillis) + (affordable ? gapMillis : 0);
         return affordable;
     }
 

@@ -3,7 +3,9 @@ package org.harbinger.protocol;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -46,6 +48,7 @@ public final class Relay implements Receiver {
 
     private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     private static final int MOST_TIMEOUT_MILLIS = 1_000;
+    private static final int LONGEST_QUEUE_MILLIS = 1_000;
     private static final int MOST_REMEMBERED = 100_000;
     private static final int MOST_WAITING_REQUESTS = 4_096;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
@@ -65,6 +68,10 @@ public final class Relay implements Receiver {
     private final Set<Key> remembered = new HashSet<>();
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
+
+    /** For each of the radio's sensors that has had an arm or a cancel: its endpoint, or 0 once it has had two. */
+    private final Map<String, Long> onlyEndpoints = new HashMap<>();
+
     private final HeldArms arms = new HeldArms();
     private final Crossings<Asker> crossings = new Crossings<>();
     /** Null until the first arm, before which no report is passed on. */
@@ -122,7 +129,7 @@ public final class Relay implements Receiver {
         this.loop = loop;
         this.bootId = random.nextLong() | 1;
         this.bootNanos = clock.monotonicNanos();
-        this.airtime = new Airtime(readsPerSecond, bootNanos);
+        this.airtime = new Airtime(readsPerSecond);
         radio.listen(new Ear());
     }
 
@@ -158,7 +165,7 @@ public final class Relay implements Receiver {
         long nowMillis = nowMillis();
         offered++;
         reportsHeard++;
-        HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis);
+        HeldArms.Verdict verdict = arms.heard(sensor, seq, reply, nowMillis, crossings::lastWatchedMillis);
         if (verdict == null || stalls == null) {
             return false;
         }
@@ -223,6 +230,9 @@ public final class Relay implements Receiver {
         Report.Builder report = Report.newBuilder();
         if (request.getGateway().equals(gateway)) {
             offered += request.getProbesCount();
+            if (request.getReadsPerS() > 0) {
+                airtime.limitTo(request.getReadsPerS());
+            }
             for (Probe probe : request.getProbesList()) {
                 admit(probe, asker, report);
             }
@@ -278,9 +288,10 @@ public final class Relay implements Receiver {
         }
     }
 
-    /** False if the queue is full. */
+    /** False if the queue is full, or the probe might expire in it, which its sensor would pay for. */
     private boolean enqueue(Job job) {
-        if (queue.size() >= airtime.readsPerWindow()) {
+        long waitMillis = airtime.waitNanos(clock.monotonicNanos()) / 1_000_000;
+        if (queue.size() >= airtime.readsPerWindow() || waitMillis > LONGEST_QUEUE_MILLIS) {
             return false;
         }
         queue.addLast(job);
@@ -329,8 +340,13 @@ public final class Relay implements Receiver {
 
     private void report(Job job, Radio.Reply reply) {
         arms.answered(job.probe, reply);
+        Outcome.Builder outcome = finish(job, reply);
         long endpoint = job.probe.hasArm() ? radio.endpoint(job.key.sensor()) : 0;
-        send(job.asker, Report.newBuilder().addOutcomes(finish(job, reply).setEndpoint(endpoint)));
+        if (endpoint != 0) {
+            long only = onlyEndpoints.merge(job.key.sensor(), endpoint, (old, now) -> old.equals(now) ? old : 0L);
+            outcome.setEndpoint(endpoint).setOnlyEndpoint(only == endpoint);
+        }
+        send(job.asker, Report.newBuilder().addOutcomes(outcome));
     }
 
     private static Radio.Reply unsent(Result why) {

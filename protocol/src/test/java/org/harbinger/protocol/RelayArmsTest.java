@@ -125,10 +125,23 @@ final class RelayArmsTest implements Radio, Peer {
     }
 
     @Test
+    void endsAnArmThatNoServerHasWatchedForThreeMinutes() {
+        simulation.runFor(Duration.ofMinutes(10));
+        watch("docks", 0, 9);
+        simulation.runFor(Duration.ofSeconds(179));
+        assertThat(report(101, 3)).isTrue();
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(report(102, 7)).isFalse();
+        assertThat(watch("docks", 0, 9)).extracting(Outcome::getArming).containsExactly(Arming.ARMING_ENDED);
+    }
+
+    @Test
     void rejectsASensorThatIgnoresItsEdges() {
         List<Boolean> answers = new ArrayList<>();
         for (int report = 1; report <= 3; report++) {
             simulation.runFor(Duration.ofMinutes(10));
+            watch("docks", 0, 9);
             answers.add(report(100 + report, 7 + report));
         }
 
@@ -175,6 +188,7 @@ final class RelayArmsTest implements Radio, Peer {
         while (number < 60) {
             int saved = random.nextInt(1, 4);
             bench.simulation.runFor(Duration.ofMillis((long) saved * GAP_MILLIS));
+            bench.watch("docks", 0, 9);
             for (; saved > 0; saved--) {
                 assertThat(bench.report(100 + number, number % 2 == 1 ? 3 : 7)).isTrue();
                 number += random.nextInt(10) == 0 ? 0 : 1;

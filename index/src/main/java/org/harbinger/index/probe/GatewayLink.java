@@ -271,7 +271,12 @@ final class GatewayLink {
     /** Those who share a busy gateway need its count at once. From a quiet one, that can come with the outcome. */
     void send(List<Probe> probes, long nowMillis) {
         boolean quiet = probes.size() <= QUIET_PROBES && meter.load(nowMillis) < QUIET_LOAD;
-        send(Request.newBuilder().addAllProbes(probes).setPatienceMs(quiet ? TIMEOUT_MILLIS : 0), nowMillis);
+        send(
+                Request.newBuilder()
+                        .addAllProbes(probes)
+                        .setReadsPerS(capacityPerSecond())
+                        .setPatienceMs(quiet ? TIMEOUT_MILLIS : 0),
+                nowMillis);
     }
 
     private void send(Request.Builder request, long nowMillis) {
