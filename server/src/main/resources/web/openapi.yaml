@@ -1010,6 +1010,7 @@ components:
             abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
             offender: {type: boolean, description: "It has broken an arm, and gets no other"}
             debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
+            arm_endpoint: {type: [string, "null"], description: "A hash of the address, port and token under which its gateway arms it"}
         moved_at: {type: string, format: date-time, description: "No sample or history up to this time counts. It is there if the sensor has changed its place or kind, and a restore keeps it. A sensor that is first registered after a restore or a recovery has the time of that, until its first reading."}
         small_moves:
           type: object
@@ -1052,7 +1053,7 @@ components:
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first. One stays listed for an hour after its outcome."}
         complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, the sensor's shard did not answer, or it was armed"}
-        armed: {type: boolean, description: "It may have held an arm within the hour. A report is then listed once however often it was sent, and not at all if it was lost or overtaken."}
+        armed: {type: boolean, description: "It may have held an arm within the hour, if only an abandoned one. A report is then listed once however often it was sent, and not at all if it was lost or overtaken."}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]

@@ -1,5 +1,7 @@
 package org.harbinger.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a sensor's arms have left it with, beyond what is assumed of any sensor whose past is lost. A backup keeps it.
  *
@@ -7,8 +9,14 @@ package org.harbinger.api;
  * @param abandonedArms how many of its arms could not be cancelled
  * @param offender whether it has broken an arm, and so gets no other
  * @param debtSeconds how long until its budget is whole again, if it has had to pay for an arm; otherwise 0
+ * @param armEndpoint its gateway's hash of what it files arms under, in hexadecimal; null if none is on record
  */
-public record Liabilities(int armBudget, int abandonedArms, boolean offender, int debtSeconds) {
+public record Liabilities(
+        int armBudget,
+        int abandonedArms,
+        boolean offender,
+        int debtSeconds,
+        @Nullable String armEndpoint) {
     public static final int MAX_DEBT_SECONDS = 86_400;
     public static final Liabilities NONE = new Liabilities(0, 0, false, 0);
 
@@ -17,5 +25,14 @@ public record Liabilities(int armBudget, int abandonedArms, boolean offender, in
         Refusal.require(
                 abandonedArms >= 0 && abandonedArms <= 1_000_000, "abandoned_arms", "must be from 0 to 1000000");
         Refusal.require(debtSeconds >= 0 && debtSeconds <= MAX_DEBT_SECONDS, "debt_s", "must be from 0 to 86400");
+        Refusal.require(
+                armEndpoint == null || armEndpoint.matches("\\p{XDigit}{1,16}"),
+                "arm_endpoint",
+                "must be as the backup has it");
+    }
+
+    /** With no endpoint. */
+    public Liabilities(int armBudget, int abandonedArms, boolean offender, int debtSeconds) {
+        this(armBudget, abandonedArms, offender, debtSeconds, null);
     }
 }

@@ -5,28 +5,43 @@ package org.harbinger.core.arm;
  * or cancel it.
  *
  * @param gateway empty if the sensor holds none, or nothing is on record
- * @param endpoint that gateway's hash of what the sensor filed the arm under, or 0 if that is not known
+ * @param endpoint that gateway's hash of what the sensor filed the arm under, or 0 if that is not known. It outlasts the arm of a
+ *     sensor that reports, as the place to look for one that a lost ledger has hidden.
+ * @param unplacedBoot the gateway's boot that sent an arm for which no endpoint is known, or {@link #ANY_BOOT}; otherwise 0
  * @param budget the greatest budget for which it may have been made
  * @param failedTries how many probes in a row have failed to end it, since it was no longer wanted
  * @param abandonedArms how many earlier arms could not be cancelled
  */
-public record Origin(String gateway, long endpoint, int budget, int failedTries, int abandonedArms) {
-    public static final Origin NONE = new Origin("", 0, 0, 0, 0);
+public record Origin(String gateway, long endpoint, long unplacedBoot, int budget, int failedTries, int abandonedArms) {
+    public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0);
+    public static final long ANY_BOOT = 2;
+
+    /** Whether it tells of an arm that was sent, and not only of what is assumed of any sensor whose ledger was lost. */
+    public boolean showsAnArm() {
+        return endpoint != 0 || unplacedBoot != 0;
+    }
 
     public boolean isKnown() {
         return !gateway.isEmpty();
     }
 
     public Origin sentBy(String sender, int forBudget) {
-        return new Origin(sender, sender.equals(gateway) ? endpoint : 0, forBudget, 0, abandonedArms);
+        return sender.equals(gateway)
+                ? new Origin(sender, endpoint, unplacedBoot, forBudget, 0, abandonedArms)
+                : new Origin(sender, 0, 0, forBudget, 0, abandonedArms);
     }
 
     public Origin at(long sendersEndpoint) {
-        return new Origin(gateway, sendersEndpoint, budget, failedTries, abandonedArms);
+        return new Origin(gateway, sendersEndpoint, 0, budget, failedTries, abandonedArms);
+    }
+
+    /** The same, with an arm from {@code boot} if it shows none yet. */
+    public Origin orUnplaced(long boot) {
+        return showsAnArm() ? this : new Origin(gateway, 0, boot, budget, failedTries, abandonedArms);
     }
 
     public Origin afterFailedTry() {
-        return new Origin(gateway, endpoint, budget, failedTries + 1, abandonedArms);
+        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries + 1, abandonedArms);
     }
 
     public Origin cancelled() {
@@ -34,6 +49,6 @@ public record Origin(String gateway, long endpoint, int budget, int failedTries,
     }
 
     public Origin abandoned() {
-        return new Origin("", 0, 0, 0, abandonedArms + 1);
+        return new Origin("", 0, 0, 0, 0, abandonedArms + 1);
     }
 }

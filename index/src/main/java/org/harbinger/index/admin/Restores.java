@@ -90,7 +90,9 @@ record Restores(Host host, MetadataCache metadata, ShardCalls shards, Directory 
                     return cluster.setSeqFloor(
                             Recoveries.seqFloorAbove(Math.max(cluster.getSeqFloor(), highestSeq), nowMillis));
                 })
-                .thenCompose(raised -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised))
+                .thenCompose(raised -> directory
+                        .doubtShares(deadline)
+                        .thenCompose(_ -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised)))
                         .thenCompose(_ -> announcer.announce(raised)));
     }
 

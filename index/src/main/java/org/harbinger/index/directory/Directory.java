@@ -91,7 +91,7 @@ public final class Directory implements Registry {
                 partitions,
                 resolver,
                 handover,
-                new ShareClaims(partitions, recount),
+                new ShareClaims(partitions, recount, versions),
                 metadataWriter,
                 host.background());
         this.models = new ModelWriter(resolver, sensors, shards, metadataWriter);
@@ -360,6 +360,11 @@ public final class Directory implements Registry {
                 .setVersionFloor(Recoveries.versionFloor(held.epoch()))
                 .build();
         return partitions.fence(fence, deadline).thenCompose(_ -> Futures.discard(recount.forgetForced(held)));
+    }
+
+    /** For the next hour, a sensor that gains a share of a device rests for an hour before it is read. */
+    public CompletableFuture<?> doubtShares(RetryDeadline deadline) {
+        return recount.doubtPastHour(deadline);
     }
 
     /** Stamps writes to the metadata as this stamps those to sensors. */

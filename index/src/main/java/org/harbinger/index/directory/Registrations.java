@@ -54,7 +54,7 @@ final class Registrations {
         return new Charges(
                 state.getLastSeq() - state.getPushed().getNumbers(),
                 state.hasOpenCharge() ? state.getOpenCharge() : null,
-                state.getReporting().getMayHoldArm());
+                state.getReporting().getMayHoldArm() || state.getReporting().getAbandonedArms() > 0);
     }
 
     static Registered registered(String kind, SensorDetail detail) {

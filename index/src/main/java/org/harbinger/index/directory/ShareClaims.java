@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,19 +9,28 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.cluster.Versions;
+import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
+import org.harbinger.index.shard.ArmRows;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
+import org.jspecify.annotations.Nullable;
 
 /** Claims a sensor's share of its device in the {@link ShareTable}, before the write that needs it is recorded. Thread-safe. */
 final class ShareClaims {
     /** What a refusal blames. */
     static final String PARAMETER = "device";
+
+    /** One shows the servers that the arm is unwanted, and the next is rejected. */
+    private static final int REPORTS_OF_A_LIVE_ARM = 2;
 
     /**
      * A write that is about to give a sensor a new version.
@@ -29,19 +39,63 @@ final class ShareClaims {
      */
     record Write(Found before, Registration next, long version) {
         /** The old device gets a claim for nothing, which only tells its sweeper to look. */
-        Stream<Share> claims() {
-            String id = before.row().getId();
-            Sensor old = before.sensor() == null ? null : before.sensor().sensor();
-            String oldDevice = old == null ? "" : old.device();
-            boolean locationEpochs = oldDevice.equals(next.getDevice());
-            if (locationEpochs
-                    && (old == null || oldDevice.isEmpty() || old.readsPerHour() == next.getReadsPerHour())) {
+        Stream<Share> claims(boolean notesJoins) {
+            Sensor old = old();
+            boolean sameDevice = oldDevice().equals(next.getDevice());
+            if (sameDevice && (old == null || oldDevice().isEmpty() || old.readsPerHour() == next.getReadsPerHour())) {
                 return Stream.empty();
             }
             return Stream.of(
-                            share(next.getDevice(), id, next.getReadsPerHour(), version),
-                            share(locationEpochs ? "" : oldDevice, id, 0, version))
+                            claim(notesJoins && bringsItsHour()),
+                            share(sameDevice ? "" : oldDevice(), id(), 0, version))
                     .filter(share -> !share.getDevice().isEmpty());
+        }
+
+        private Share claim(boolean joined) {
+            // A restore takes the budget from a sensor that finds no room, and must then go on.
+            boolean crowdedOut = next.hasCarried() && next.getReadsPerHour() == 0;
+            int needed = crowdedOut ? 0 : needed(next.getReadsPerHour(), carried());
+            Share share = joined && needed == 0
+                    ? share(next.getDevice(), ShareTable.JOINED, 0, 0)
+                    : share(next.getDevice(), id(), needed, version);
+            return share.toBuilder().setJoined(joined).build();
+        }
+
+        /** Whether it comes to a device, and may have been contacted before it gets there. */
+        boolean bringsItsHour() {
+            Sensor old = old();
+            return joins()
+                    && ((old != null && old.readsPerHour() > 0)
+                            || Registrations.charges(before.carried()).lastSeq() > 0);
+        }
+
+        /** One that still reports may be armed before this write reaches it. A restore must go on, and its share covers the arm. */
+        boolean bringsAnArm() {
+            Sensor old = old();
+            return joins()
+                    && !next.hasCarried()
+                    && ((old != null && old.reports()) || ArmRows.showsAnArm(before.carried()));
+        }
+
+        String id() {
+            return before.row().getId();
+        }
+
+        private boolean joins() {
+            return !next.getDevice().isEmpty() && !next.getDevice().equals(oldDevice());
+        }
+
+        private Carried carried() {
+            return next.hasCarried() ? next.getCarried() : before.carried();
+        }
+
+        private @Nullable Sensor old() {
+            return before.sensor() == null ? null : before.sensor().sensor();
+        }
+
+        private String oldDevice() {
+            Sensor old = old();
+            return old == null ? "" : old.device();
         }
     }
 
@@ -55,17 +109,30 @@ final class ShareClaims {
 
     private final DirectoryCalls directory;
     private final ShareRecount recount;
+    private final Versions versions;
 
-    ShareClaims(DirectoryCalls directory, ShareRecount recount) {
+    ShareClaims(DirectoryCalls directory, ShareRecount recount, Versions versions) {
+        this.versions = versions;
         this.directory = directory;
         this.recount = recount;
     }
 
     /** Writes that name no device cost no call. */
     CompletableFuture<Grants> claim(Stream<Write> writes, boolean dryRun, RetryDeadline deadline) {
-        List<Share> claims = writes.flatMap(Write::claims).toList();
+        boolean notesJoins = versions.has(ClusterVersion.SAFER_RULES);
+        Map<String, Refusal> refusals = new HashMap<>();
+        List<Share> claims = new ArrayList<>();
+        writes.forEach(write -> {
+            if (write.bringsAnArm()) {
+                refusals.put(write.id(), stillArmed(write.id()));
+            } else {
+                write.claims(notesJoins).forEach(claims::add);
+            }
+        });
+        // Those that join claim first as well, so that every other row meets them, whatever its place.
+        claims.addAll(0, claims.stream().filter(Share::getJoined).toList());
         if (claims.isEmpty()) {
-            return CompletableFuture.completedFuture(new Grants(Map.of(), Set.of()));
+            return CompletableFuture.completedFuture(new Grants(refusals, Set.of()));
         }
         return directory
                 .commitShares(dryRun ? Step.STEP_CHECK : Step.STEP_CLAIM, claims, deadline)
@@ -75,7 +142,6 @@ final class ShareClaims {
                         throw RetryDeadline.notYet(
                                 "the shares of devices are being counted again after a forced recovery");
                     }
-                    Map<String, Refusal> refusals = new HashMap<>();
                     Set<String> resting = new HashSet<>();
                     for (int i = 0; i < claims.size(); i++) {
                         if (verdicts.get(i).getInTheWayCount() > 0) {
@@ -90,8 +156,28 @@ final class ShareClaims {
                 });
     }
 
+    /** The share that covers a budget, and what the sensor's arms may cost beyond it. Their tries heed no budget. */
+    static int needed(int readsPerHour, Carried sensor) {
+        int arms = sensor.getReporting().getAbandonedArms() + (ArmRows.showsAnArm(sensor) ? REPORTS_OF_A_LIVE_ARM : 0);
+        int leastReads = Math.min(1, readsPerHour);
+        return Math.clamp(
+                (long) SharedBudget.ABANDONED_ARM_CONTACTS * arms + leastReads,
+                readsPerHour,
+                Sensor.MAX_READS_PER_HOUR);
+    }
+
+    private static Refusal stillArmed(String id) {
+        return new Refusal(
+                Refusal.Code.CONFLICT,
+                PARAMETER,
+                "sensor " + id
+                        + " may still be reporting, so it cannot share a device yet; register it with reports off and"
+                        + " no device, and try again once it has answered its next read");
+    }
+
     private static Refusal noRoom(Share asked, List<Share> others) {
         String holders = others.stream()
+                .filter(share -> share.getReadsPerHour() > 0)
                 .map(share -> share.getSensor() + " holds " + share.getReadsPerHour())
                 .collect(Collectors.joining(", "));
         return new Refusal(

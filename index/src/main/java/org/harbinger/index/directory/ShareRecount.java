@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Sensor;
 import org.harbinger.cluster.Versions;
@@ -56,6 +57,16 @@ final class ShareRecount {
                         group.getDirectoryPartition(), held.directoryGroups().size()))
                 .toList();
         return directory.commitShares(Step.STEP_FORGET, standIns, newDeadline());
+    }
+
+    /** Gives every partition a stand-in, since another cluster may have let other sensors use any share in the past hour. */
+    CompletableFuture<?> doubtPastHour(RetryDeadline deadline) {
+        int partitions =
+                mayHaveDevices() ? metadata.topology().directoryGroups().size() : 0;
+        List<Share> standIns = IntStream.range(0, partitions)
+                .mapToObj(partition -> ShareTable.standIn(partition, partitions))
+                .toList();
+        return directory.commitShares(Step.STEP_RECOUNT, standIns, deadline);
     }
 
     /**

@@ -91,14 +91,14 @@ final class ShareSweeper {
                     for (Share share : shares) {
                         Found found = Objects.requireNonNull(byId.get(share.getSensor()));
                         Share actual = share.toBuilder()
-                                .setReadsPerHour(budgetOn(share.getDevice(), found))
+                                .setReadsPerHour(stillNeeded(share, found))
                                 .build();
                         if (found.row().getEpoch() < share.getVersion()) {
                             undecided.add(share);
                             if (writersGaveUp) {
                                 abandoned.add(rewritten(found));
                             }
-                        } else if (actual.getReadsPerHour() >= share.getReadsPerHour()) {
+                        } else if (actual.getReadsPerHour() >= share.getReadsPerHour() && !share.getJoined()) {
                             unchanged.add(actual);
                         } else if (mayYetBeContacted(found)) {
                             undecided.add(share);
@@ -121,11 +121,14 @@ final class ShareSweeper {
         return directory.commitShares(ShareCommand.Step.STEP_SETTLE, shares, newDeadline());
     }
 
-    private static int budgetOn(String device, Found found) {
+    /** Removing a sensor ends none of its arms. Only registering it off the device says that they drain another battery. */
+    private static int stillNeeded(Share share, Found found) {
         Registry.Registered now = found.sensor();
-        return now != null && now.sensor().device().equals(device)
-                ? now.sensor().readsPerHour()
-                : 0;
+        if (now != null && !now.sensor().device().equals(share.getDevice())) {
+            return 0;
+        }
+        int budget = now == null ? 0 : now.sensor().readsPerHour();
+        return Math.max(budget, Math.min(share.getReadsPerHour(), ShareClaims.needed(budget, found.carried())));
     }
 
     /** A probe that was paid for under the old budget may wait at a stalled gateway. Nothing ever closes a removed sensor's charge. */

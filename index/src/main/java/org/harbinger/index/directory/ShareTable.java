@@ -42,6 +42,9 @@ final class ShareTable {
     /** Begins the name of a {@link #standIn}. No id holds a control character, so this sorts before every device. */
     private static final String STAND_IN = "\tforgotten ";
 
+    /** Stands for all the sensors that have joined a device with no budget. No sensor has this id, so it lasts an hour. */
+    static final String JOINED = "\tjoined";
+
     /** Each is a {@link DeviceShares}, which takes much less heap as bytes. */
     private final TreeMap<String, ByteString> devices = new TreeMap<>();
 
@@ -156,12 +159,15 @@ final class ShareTable {
                 .setSensor(asked.getSensor())
                 .setReadsPerHour(Math.max(old.getReadsPerHour(), asked.getReadsPerHour()))
                 .setVersion(Math.max(old.getVersion(), asked.getVersion()))
+                .setJoined(old.getJoined() || asked.getJoined())
                 .build();
         save.accept(asked.getDevice(), with(claimed(raised), shares));
         // A claim that only equals the share may be the repeat of one that raised it.
         boolean lowers = asked.getReadsPerHour() < old.getReadsPerHour();
         return ShareVerdict.newBuilder()
-                .setRestsAnHour(asked.getReadsPerHour() > 0 && !lowers && hasStandIn())
+                .setRestsAnHour(asked.getReadsPerHour() > 0
+                        && !lowers
+                        && (hasStandIn() || others.stream().anyMatch(Share::getJoined)))
                 .build();
     }
 
@@ -189,6 +195,7 @@ final class ShareTable {
                                     .clearDevice()
                                     .clearVersion()
                                     .clearClaim()
+                                    .clearJoined()
                                     .build(),
                             shares));
         }
@@ -214,10 +221,10 @@ final class ShareTable {
         return parse(devices.getOrDefault(device, ByteString.EMPTY));
     }
 
-    /** A share of nothing is not kept, which bounds a device's list. */
+    /** A share of nothing is not kept, which bounds a device's list. {@link #JOINED} is the one exception. */
     private static List<Share> with(Share share, List<Share> shares) {
         return Stream.concat(othersThan(share, shares).stream(), Stream.of(share))
-                .filter(kept -> kept.getReadsPerHour() > 0)
+                .filter(kept -> kept.getReadsPerHour() > 0 || kept.getJoined())
                 .toList();
     }
 

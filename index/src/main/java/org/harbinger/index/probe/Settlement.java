@@ -133,6 +133,7 @@ final class Settlement {
                 .setBurst(outcome.getBurst())
                 .setDoubtMs(outcome.getDoubtMs())
                 .setEndpoint(outcome.getEndpoint())
+                .setOnlyEndpoint(outcome.getOnlyEndpoint())
                 .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR)
                 .setProblem(ProblemText.clean(outcome.getProblem()))
                 .setPaysForOldArm(true)

@@ -11,9 +11,9 @@ import org.harbinger.index.shard.wire.ArmNews;
 import org.harbinger.index.shard.wire.ArmOrigin;
 
 /**
- * Ends the arms that a change of registration has left behind: one that a former gateway sent, and one that was made for a
- * greater budget. The gateway is told to drop each at once, and the sensor's next probe cancels or replaces it. For one state
- * of one leader.
+ * Ends the arms that a change of registration has left behind: one that a former gateway sent, one that was made for a
+ * greater budget, and one whose sensor no longer reports. The gateway is told to drop each at once, and the sensor's next probe
+ * cancels or replaces it. For one state of one leader.
  */
 final class UnwantedArms {
     /** A request may be lost. */
@@ -80,7 +80,7 @@ final class UnwantedArms {
             presumeOrigin(slot, links.toSensor(table, slot, nowMillis), log);
             return;
         }
-        if (!stray && !ArmBudgets.isOverBudget(state, slot)) {
+        if (!stray && !ArmBudgets.isOverBudget(state, slot) && !ArmBudgets.isSwitchedOff(state, slot)) {
             suspects.clear(slot);
             return;
         }

@@ -18,8 +18,8 @@ import org.harbinger.index.shard.wire.OpenCharge;
  * <p>The split rests on {@link SensorTable#REPORTING}, which is set before an arm is sent. It is cleared by the sensor's own
  * word through the gateway that sent the arm. If that word cannot be had, the arm is abandoned: its gateway will not
  * acknowledge another report, and the last one is kept back from the reads for good. The split then ends as it does after a
- * lost ledger, through the sensor's present gateway. An arm is abandoned too when its gateway turns out to have another
- * endpoint, since a sensor confirms the cancel of an arm that it does not know.
+ * lost ledger, through the sensor's present gateway. A sensor confirms the cancel of an arm that it does not
+ * know, so an arm is abandoned too unless its gateway is shown to have the endpoint that sent it.
  *
  * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
  */
@@ -64,6 +64,13 @@ public final class ArmBudgets {
         return origin(state, slot).budget() > state.table.readsPerHour(slot);
     }
 
+    /** Whether it was sent an arm that it may still hold, though its {@code reports} have been switched off. */
+    public static boolean isSwitchedOff(ShardState state, int slot) {
+        return state.table.has(slot, SensorTable.REPORTING)
+                && !state.table.has(slot, SensorTable.REPORTS)
+                && (origin(state, slot).showsAnArm() || state.arms.get(slot) != null);
+    }
+
     /** Whether a charge goes through the right gateway, with terms that keep to the budget. */
     static boolean allows(ShardState state, int slot, OpenCharge charge) {
         ArmTerms terms = charge.getArm();
@@ -83,26 +90,62 @@ public final class ArmBudgets {
 
     /** Notes what a sensor may hold after a probe that may have reached it. */
     static void closed(ShardState state, int slot, Close close, OpenCharge charge) {
+        if (state.saferRules
+                && charge.hasArm()
+                && charge.getSkipped() > 0
+                && !origin(state, slot).isKnown()) {
+            presume(state, slot, charge.getGateway(), charge.getBudget());
+        }
         Origin before = origin(state, slot);
-        boolean placed = close.getEndpoint() != 0 && charge.hasArm();
-        if (placed
-                && before.gateway().equals(charge.getGateway())
-                && before.endpoint() != 0
-                && before.endpoint() != close.getEndpoint()) {
-            // To the sensor this is another gateway, and the former one will never be heard again.
+        if (charge.hasArm() && before.gateway().equals(charge.getGateway()) && misses(state, before, close, charge)) {
+            // To the sensor this is another gateway. The former one accepts no report once no server watches it.
             abandon(state, slot);
         }
         noteHeld(state, slot, close, charge);
         Origin after = origin(state, slot);
         int armBudget = Math.max(before.budget(), after.budget());
         state.table.setFullAtMillis(slot, withOldArm(state, slot, close, armBudget, state.table.fullAtMillis(slot)));
-        if (placed && after.gateway().equals(charge.getGateway())) {
-            if (close.getHeld() == Held.HELD_CANCELLED) {
-                state.arms.setOrigin(slot, after.at(0));
-            } else if (charge.getArm().getEdgesCount() > 0) {
-                state.arms.setOrigin(slot, after.at(close.getEndpoint()));
-            }
+        if (charge.hasArm()) {
+            state.arms.setOrigin(
+                    slot,
+                    state.saferRules ? placed(state, slot, close, charge) : placedByOlderRules(after, close, charge));
         }
+    }
+
+    /** Whether a probe through an arm's own gateway may have gone to the sensor under another endpoint than the arm did. */
+    private static boolean misses(ShardState state, Origin arm, Close close, OpenCharge charge) {
+        if (close.getEndpoint() == 0) {
+            return state.saferRules && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
+        }
+        if (arm.unplacedBoot() != 0) {
+            return arm.unplacedBoot() != charge.getBootId() || !close.getOnlyEndpoint();
+        }
+        return arm.endpoint() != 0 && arm.endpoint() != close.getEndpoint();
+    }
+
+    /** The origin, with what an arm's or a cancel's outcome shows of the endpoint. */
+    private static Origin placed(ShardState state, int slot, Close close, OpenCharge charge) {
+        Origin origin = origin(state, slot);
+        String gateway = origin.isKnown() ? origin.gateway() : state.table.gatewayId(slot);
+        boolean arms = charge.getArm().getEdgesCount() > 0;
+        if (!gateway.equals(charge.getGateway())
+                || !(arms || origin.showsAnArm() || state.table.has(slot, SensorTable.REPORTS))) {
+            return origin;
+        }
+        if (close.getEndpoint() != 0) {
+            return origin.at(close.getEndpoint());
+        }
+        return arms && origin.isKnown() ? origin.orUnplaced(charge.getBootId()) : origin;
+    }
+
+    private static Origin placedByOlderRules(Origin origin, Close close, OpenCharge charge) {
+        if (close.getEndpoint() == 0 || !origin.gateway().equals(charge.getGateway())) {
+            return origin;
+        }
+        if (close.getHeld() == Held.HELD_CANCELLED) {
+            return origin.at(0);
+        }
+        return charge.getArm().getEdgesCount() > 0 ? origin.at(close.getEndpoint()) : origin;
     }
 
     /**
@@ -141,8 +184,10 @@ public final class ArmBudgets {
         if (replaced || !before.isKnown() || (arms && charge.getBudget() >= before.budget())) {
             state.arms.setOrigin(slot, before.sentBy(charge.getGateway(), charge.getBudget()));
         } else if (isStray(state, slot) && !arms && before.failedTries() + 1 >= MOST_TRIES) {
-            abandon(state, slot);
-        } else if (isStray(state, slot) || isOverBudget(state, slot)) {
+            abandonStray(state, slot);
+        } else if (isStray(state, slot)
+                || isOverBudget(state, slot)
+                || (state.saferRules && isSwitchedOff(state, slot))) {
             state.arms.setOrigin(slot, before.afterFailedTry());
         }
     }
@@ -201,12 +246,29 @@ public final class ArmBudgets {
         String gateway = news.getOrigin().getGateway();
         if (news.getGatewayGone()) {
             if (isStray(state, slot) && before.gateway().equals(gateway)) {
-                abandon(state, slot);
+                abandonStray(state, slot);
             }
         } else if (!before.isKnown() && gateway.isEmpty()) {
             endSplit(state, slot, before, before.abandonedArms() > 0, false);
         } else if (!before.isKnown()) {
-            state.arms.setOrigin(slot, before.sentBy(gateway, news.getOrigin().getBudget()));
+            presume(state, slot, gateway, news.getOrigin().getBudget());
+        }
+    }
+
+    /** A sensor that reports was armed, if at all, under the last endpoint on record. With none, it may have been under any. */
+    private static void presume(ShardState state, int slot, String gateway, int budget) {
+        Origin before = origin(state, slot);
+        Origin presumed = before.sentBy(gateway, budget).at(before.endpoint());
+        boolean doubted = state.saferRules && state.table.has(slot, SensorTable.REPORTS);
+        state.arms.setOrigin(slot, doubted ? presumed.orUnplaced(Origin.ANY_BOOT) : presumed);
+    }
+
+    /** Its present gateway has sent it no arm, so none is to be presumed. */
+    private static void abandonStray(ShardState state, int slot) {
+        abandon(state, slot);
+        SensorTable table = state.table;
+        if (state.saferRules && table.has(slot, SensorTable.REPORTS)) {
+            state.arms.setOrigin(slot, origin(state, slot).sentBy(table.gatewayId(slot), table.readsPerHour(slot)));
         }
     }
 

@@ -7,6 +7,7 @@ import org.harbinger.core.arm.Terms;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Reporting;
 import org.harbinger.index.shard.wire.StoredArm;
 
@@ -58,10 +59,11 @@ public final class ArmRows {
                 .setOffender(table.has(slot, SensorTable.OFFENDER));
         Origin origin = arms.origin(slot);
         row.setAbandonedArms(origin.abandonedArms());
-        if (origin.isKnown()) {
+        if (origin.isKnown() || origin.showsAnArm()) {
             row.getOriginBuilder()
                     .setGateway(origin.gateway())
                     .setEndpoint(origin.endpoint())
+                    .setUnplacedBoot(origin.unplacedBoot())
                     .setBudget(origin.budget())
                     .setFailedTries(origin.failedTries());
         }
@@ -85,20 +87,32 @@ public final class ArmRows {
                 arm.blindSinceMillis() == HeldArm.WATCHED ? stored : stored.setBlindSinceMs(arm.blindSinceMillis()));
     }
 
+    private static Origin origin(Reporting row) {
+        ArmOrigin origin = row.getOrigin();
+        return new Origin(
+                origin.getGateway(),
+                origin.getEndpoint(),
+                origin.getUnplacedBoot(),
+                origin.getBudget(),
+                origin.getFailedTries(),
+                row.getAbandonedArms());
+    }
+
+    /** Whether a sensor is known to have been sent an arm, and has not confirmed its end. */
+    public static boolean showsAnArm(Carried sensor) {
+        Reporting row = sensor.getReporting();
+        return row.getMayHoldArm()
+                && (origin(row).showsAnArm()
+                        || row.hasArm()
+                        || sensor.getOpenCharge().getArm().getEdgesCount() > 0);
+    }
+
     /** An arm is only of use with the reading that it goes with. */
     static void write(Reporting row, SensorTable table, Arms arms, int slot) {
         table.setFlag(slot, SensorTable.REPORTING, row.getMayHoldArm());
         table.setFlag(slot, SensorTable.UNARMABLE, row.getUnarmable());
         table.setFlag(slot, SensorTable.OFFENDER, row.getOffender());
-        ArmOrigin origin = row.getOrigin();
-        arms.setOrigin(
-                slot,
-                new Origin(
-                        origin.getGateway(),
-                        origin.getEndpoint(),
-                        origin.getBudget(),
-                        origin.getFailedTries(),
-                        row.getAbandonedArms()));
+        arms.setOrigin(slot, origin(row));
         if (row.hasArm() && table.seq(slot) != 0) {
             StoredArm arm = row.getArm();
             arms.set(

@@ -1,9 +1,11 @@
 package org.harbinger.index.shard;
 
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.api.Liabilities;
+import org.harbinger.api.Sensor;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -52,13 +54,18 @@ public final class LostLedgers {
         boolean lowered =
                 origin.getGateway().equals(sensor.getGateway()) && origin.getBudget() > sensor.getReadsPerHour();
         long debtMillis = sensor.getCarried().getDebtMs();
+        // A restore looks for an arm only behind the sensor's own gateway, and only if it reports or has an endpoint.
+        boolean stray = !origin.getGateway().isEmpty() && !origin.getGateway().equals(sensor.getGateway());
+        boolean outOfReach = ArmRows.showsAnArm(sensor.getCarried())
+                && (stray || (origin.getEndpoint() == 0 && !sensor.getReports()));
         return new Liabilities(
                 lowered ? origin.getBudget() : 0,
-                reporting.getAbandonedArms(),
+                reporting.getAbandonedArms() + (outOfReach ? 1 : 0),
                 reporting.getOffender(),
                 debtMillis > debtMillis(sensor.getReadsPerHour(), sensor.getReports())
                         ? Math.clamp(Math.ceilDiv(debtMillis, 1_000), 0, Liabilities.MAX_DEBT_SECONDS)
-                        : 0);
+                        : 0,
+                stray || origin.getEndpoint() == 0 ? null : Long.toHexString(origin.getEndpoint()));
     }
 
     /** An arm for a greater budget may have been probed since the backup, and each such probe can cost a quiet hour. */
@@ -68,6 +75,17 @@ public final class LostLedgers {
                 .setAbandonedArms(Math.max(reporting.getAbandonedArms(), saved.abandonedArms()))
                 .setOffender(sensor.getReports() && (reporting.getOffender() || saved.offender()));
         long debtMillis = Math.max(carried.getDebtMs(), 1_000L * saved.debtSeconds());
+        String endpoint = saved.armEndpoint();
+        if (endpoint != null && !reporting.hasOrigin()) {
+            int budget = sensor.getReports()
+                    ? Sensor.MAX_READS_PER_HOUR
+                    : Math.max(saved.armBudget(), sensor.getReadsPerHour());
+            reporting
+                    .getOriginBuilder()
+                    .setGateway(sensor.getGateway())
+                    .setBudget(budget)
+                    .setEndpoint(HexFormat.fromHexDigitsToLong(endpoint));
+        }
         if (saved.armBudget() > sensor.getReadsPerHour()) {
             debtMillis = Math.max(debtMillis, Ledger.afterQuietHour(0));
             if (!reporting.hasOrigin()) {
@@ -127,6 +145,9 @@ public final class LostLedgers {
         state.owe(slot, Math.max(knownMillis, assumedMillis), change);
         table.setFlag(slot, SensorTable.REPORTING, true);
         state.arms.set(slot, null);
+        if (state.saferRules) {
+            restDevice(state, slot, change);
+        }
     }
 
     /**
@@ -134,9 +155,10 @@ public final class LostLedgers {
      * not enough where its share may have been another sensor's, since that one's contacts are in no ledger of this one.
      */
     static void restDevice(ShardState state, int slot, long change) {
-        Registration.Builder sensor = state.rows().registration(slot, false);
-        if (!sensor.getDevice().isEmpty()) {
-            state.owe(slot, Math.max(sensor.getCarried().getDebtMs(), Ledger.afterQuietHour(0)), change);
+        if (!state.table.device(slot).isEmpty()) {
+            long knownMillis =
+                    state.rows().registration(slot, false).getCarried().getDebtMs();
+            state.owe(slot, Math.max(knownMillis, Ledger.afterQuietHour(0)), change);
         }
     }
 

@@ -12,9 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.Founding;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry;
@@ -124,10 +122,19 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         keepsReports = reports;
         meanwhile = () -> {
             cluster.runSeconds(backupAfterSeconds);
-            restoreIntoANewCluster(cluster.listAll().stream()
-                    .map(one -> new BackedUp(
-                            one.sensor(), one.reading(), 0, false, one.model(), false, one.liabilities(), one.stay()))
-                    .toList());
+            NewCluster.restore(
+                    cluster,
+                    cluster.listAll().stream()
+                            .map(one -> new BackedUp(
+                                    one.sensor(),
+                                    one.reading(),
+                                    0,
+                                    false,
+                                    one.model(),
+                                    false,
+                                    one.liabilities(),
+                                    one.stay()))
+                            .toList());
         };
 
         lowerBudgets(Duration.ZERO);
@@ -136,22 +143,11 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
     }
 
     private void restoreIntoANewCluster() {
-        restoreIntoANewCluster(docks.values().stream()
-                .map(dock -> new BackedUp(dock.with(dock.budget), null, 0, false, ByteString.EMPTY))
-                .toList());
-    }
-
-    private void restoreIntoANewCluster(List<BackedUp> backup) {
-        cluster.machine("s0").crash();
-        cluster.machine("s0").disk().wipe();
-        cluster.start("s0");
-        cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
-        cluster.settle();
-        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
-        cluster.await(cluster.admin().markRestore(true));
-        cluster.await(cluster.admin().beginRestore(0));
-        cluster.await(cluster.admin().restoreSensors(backup));
-        cluster.await(cluster.admin().markRestore(false));
+        NewCluster.restore(
+                cluster,
+                docks.values().stream()
+                        .map(dock -> new BackedUp(dock.with(dock.budget), null, 0, false, ByteString.EMPTY))
+                        .toList());
     }
 
     @Test

@@ -214,6 +214,7 @@ public final class RestoreRoutes {
                 fields.integer("arm_budget", 0),
                 fields.integer("abandoned_arms", 0),
                 fields.flag("offender", false),
-                fields.integer("debt_s", 0));
+                fields.integer("debt_s", 0),
+                fields.has("arm_endpoint") ? fields.text("arm_endpoint") : null);
     }
 }

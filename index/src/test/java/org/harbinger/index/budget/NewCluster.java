@@ -1,0 +1,25 @@
+package org.harbinger.index.budget;
+
+import java.util.List;
+import org.harbinger.api.Gateway;
+import org.harbinger.index.Founding;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.BackedUp;
+
+/** Replaces a cluster of one server by a new one, which reads through the gateway north. */
+final class NewCluster {
+    private NewCluster() {}
+
+    static void restore(TestCluster cluster, List<BackedUp> backup) {
+        cluster.machine("s0").crash();
+        cluster.machine("s0").disk().wipe();
+        cluster.start("s0");
+        cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
+        cluster.settle();
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(backup));
+        cluster.await(cluster.admin().markRestore(false));
+    }
+}
