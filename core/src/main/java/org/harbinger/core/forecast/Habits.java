@@ -2,10 +2,20 @@ package org.harbinger.core.forecast;
 
 import java.util.Arrays;
 import org.harbinger.api.Kind;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a sensor's model that outlasts its readings. */
 public final class Habits {
+    /** How a model's readings end. */
+    public record LastValue(double value, long atMillis) {}
+
     private Habits() {}
+
+    /** Null for a model that has only habits. */
+    public static @Nullable LastValue lastValue(Kind kind, byte[] model) {
+        Track track = SensorModel.decode(kind, model).track;
+        return track.isEmpty() ? null : new LastValue(track.value, track.lastMillis);
+    }
 
     /** As {@link #alone}, but a model whose last reading is later than {@code millis} stays whole. */
     public static byte[] aloneUnlessReadAfter(Kind kind, byte[] model, long millis) {

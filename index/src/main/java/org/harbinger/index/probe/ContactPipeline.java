@@ -141,8 +141,12 @@ final class ContactPipeline {
         GatewayLink link = links.to(report.getGateway(), nowMillis);
         long arrivedWallMillis = clock.wallMillis() - (nowMillis - arrivedMillis);
         link.hear(report, arrivedMillis, arrivedWallMillis);
-        settlement.closeReported(state, report);
         long madeWallMillis = arrivedWallMillis - link.delayMillis(report, arrivedWallMillis);
+        int earlierCloses = nextEntry.getClosesCount();
+        settlement.closeReported(state, report);
+        for (int i = earlierCloses; i < nextEntry.getClosesCount(); i++) {
+            nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
+        }
         for (Outcome crossing : report.getCrossingsList()) {
             if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
                     && nextEntry.getCrossingsCount() < MOST_CROSSINGS
@@ -253,7 +257,8 @@ final class ContactPipeline {
         settlement.proposed();
         // Read after the tick, so that a reading is never dated earlier than the moment from which it verifies.
         long wallMillis = clock.wallMillis();
-        entry.getChargesBuilderList()
+        entry.setAtMs(wallMillis)
+                .getChargesBuilderList()
                 .forEach(charge -> charge.getChargeBuilder().setChargedAtMs(wallMillis));
         if (hasOldMetadata()) {
             transmit(entry.getChargesList(), List.of());

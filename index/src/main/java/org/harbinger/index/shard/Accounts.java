@@ -37,6 +37,9 @@ public final class Accounts {
             state.time = time.build();
             return List.of();
         }
+        if (state.saferRules) {
+            time.setWallMs(entry.getAtMs());
+        }
         state.time =
                 time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();
         if (!state.time.getRecovering()) {

@@ -61,6 +61,7 @@ final class Comparison {
                 state.forgetReadings(slot);
                 table.setReading(slot, reading.getValue(), reading.getSeq(), reading.getTakenAtMs(), 0);
                 state.contents.forecaster().observe(slot, reading.getValue(), reading.getTakenAtMs());
+                state.inferOrder(slot);
             }
         }
         return again;

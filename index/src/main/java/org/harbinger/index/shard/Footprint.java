@@ -7,7 +7,7 @@ import org.harbinger.core.table.SensorTable;
 /** The heap that a shard's state takes, or will once its sensors are read and asked about. Each figure is rounded up. */
 final class Footprint {
     /** Its columns, its model and the planner's notes. */
-    private static final long SLOT_BYTES = 391;
+    private static final long SLOT_BYTES = 408;
 
     private static final long ARM_BYTES = 110;
     private static final long DEPARTURE_BYTES = 64;

@@ -17,7 +17,10 @@ public final class FutureModels {
     }
 
     static void outdate(ShardState state, long afterMillis) {
-        endingAfter(state, afterMillis).forEach(slot -> state.table.setFlag(slot, SensorTable.OUTDATED, true));
+        endingAfter(state, afterMillis).forEach(slot -> {
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+            ReadingOrder.retractHistory(state, slot);
+        });
     }
 
     private static IntStream endingAfter(ShardState state, long millis) {

@@ -40,11 +40,17 @@ public final class LocationEpochs {
         return carried.getStay().toBuilder().setSinceMs(sinceMillis(carried)).build();
     }
 
-    /** Starts a tombstone, with what tells whether the id's next life is somewhere else. */
+    /** Starts a tombstone, with what tells whether the id's next life is somewhere else, and which readings are older than its last. */
     public static Carried.Builder leftBy(Carried carried) {
         Carried.Builder left = Carried.newBuilder().setKind(carried.getKind());
         if (carried.hasPlace()) {
             left.setPlace(carried.getPlace());
+        }
+        if (carried.hasNewest()) {
+            left.setNewest(carried.getNewest());
+            if (carried.getPushed().getLastMs() != 0) {
+                left.getPushedBuilder().setLastMs(carried.getPushed().getLastMs());
+            }
         }
         LocationEpoch stay = current(carried);
         return stay.equals(NEVER_MOVED) ? left : left.setStay(stay);

@@ -100,7 +100,9 @@ public final class LostLedgers {
         if (!command.getCautious()) {
             Accounts.distrust(state, floor, command.getKeepsReadings());
         } else if (floor > state.time.getSeqFloor() && state.writableToCell == state.contents.toCell()) {
-            Map<Integer, TimeInterval> outOfService = outOfServiceBounds(state.table, command.getRestoredAtMs());
+            Map<Integer, TimeInterval> outOfService = state.saferRules && command.getKeepsReadings()
+                    ? Map.of()
+                    : outOfServiceBounds(state.table, command.getRestoredAtMs());
             distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
             outOfService.forEach(state.table::setOutOfServiceTime);
         }
@@ -187,7 +189,9 @@ public final class LostLedgers {
         state.openCharges.remove(table.id(slot));
         table.setFlag(slot, SensorTable.CHARGED, false);
         state.setChargeSeq(slot, Math.max(state.highestSeq(slot) + LOST_CHARGES, seqFloor));
-        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
+        if (!state.saferRules || !keepsReadings) {
+            table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
+        }
         if (keepsReadings && table.seq(slot) != 0) {
             table.setReading(slot, table.value(slot), table.lastSeq(slot), table.takenAtMillis(slot), 0);
         } else {

@@ -41,15 +41,27 @@ public final class Misdating {
 
     static void undate(ShardState state) {
         IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
+            boolean restsOnReading = restsOnReading(state, slot);
             state.unvouch(slot);
+            if (state.saferRules) {
+                keepOrder(state, slot);
+            }
             state.arms.set(slot, null);
             state.openCharges.computeIfPresent(
                     state.table.id(slot),
                     (_, open) -> open.toBuilder().setSuperseded(true).build());
-            if (restsOnReading(state, slot)) {
+            if (restsOnReading) {
                 state.keepOnlyHabits(slot);
             }
         });
+    }
+
+    private static void keepOrder(ShardState state, int slot) {
+        if (state.pushNumbers.isWaiting(slot)) {
+            Pushes.show(state, slot);
+        }
+        ReadingOrder.undate(state, slot);
+        Pushes.forgetIfMisdated(state, slot, state.time.getWallMs());
     }
 
     /** Whether it has a reading whose date counts for nothing. */

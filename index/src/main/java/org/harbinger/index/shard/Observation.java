@@ -6,12 +6,18 @@ import org.harbinger.core.table.TimeInterval;
  * One thing that a sensor has said, however it reached the shard: a value, or that it is out of service.
  *
  * @param value one that the sensor can have measured, or NaN if it is out of service
- * @param when where it may lie among the dates of other observations. A radio's unknown delay widens this.
+ * @param when it was made in this time, which a radio's unknown delay widens
  * @param dateMillis the date that it is stored with, which never makes it too young; {@link Long#MIN_VALUE} if its age is unknown
  * @param heardMillis a time that had surely come when it was applied, by which a date in the future is told
  */
 record Observation(Source source, double value, TimeInterval when, long dateMillis, long heardMillis) {
+    /** The slowest radio that gateway.proto allows. */
+    static final long SLOWEST_RADIO_MILLIS = 10_000;
+
+    /** Snapshots and backups hold the ordinals. */
     enum Source {
+        /** Several sources, or one whose own order is lost. Only times compare it with another. */
+        MIXED,
         /** The sensor measured it because a probe asked. No other observation can verify. */
         MEASURED_ON_REQUEST,
         /** The sensor answered a probe with what it had stored. */
@@ -19,7 +25,14 @@ record Observation(Source source, double value, TimeInterval when, long dateMill
         /** An armed sensor sent it, because it had changed. */
         REPORTED,
         /** The sensor sent it by itself, with its own time. */
-        PUSHED
+        PUSHED,
+        /** It is the end of an uploaded history. */
+        HISTORY;
+
+        /** Whether it came through a gateway, under a sequence number. */
+        boolean hasNumber() {
+            return this == MEASURED_ON_REQUEST || this == STORED || this == REPORTED;
+        }
     }
 
     boolean isOutOfService() {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence numbers that pushes have taken since each sensor's last charge, the sensors whose newest value is waiting for one, and
- * the reports that a push has yet to follow. {@link Pushes} has the rules. For one thread.
+ * the reports that {@link PointOrder} keeps. {@link Pushes} has the rules. For one thread.
  */
 final class PushNumbers {
     private final SensorTable table;

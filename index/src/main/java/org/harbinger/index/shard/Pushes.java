@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.ReadingOrder.Order;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -26,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies the readings that sensors send by themselves. They cost no budget, and never verify.
  *
- * <p>A push that is newer than all that is known goes into the forecast at once. To be shown it also needs a sequence number, above
+ * <p>A push that {@link ReadingOrder} finds the newest goes into the forecast at once. To be shown it also needs a sequence number, above
  * every number that has been given out: an open charge has one, and an arm has the next 63. A probe or report could then no longer be
  * shown under its own. So while one of those is expected the push <em>waits</em>, as the last value of the sensor's model, and is
  * numbered when the probe has ended, or is replaced by something later. It waits too behind a reading of the same value that still
@@ -139,22 +142,90 @@ final class Pushes {
         if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
             return PushFate.PUSH_FATE_IMPOSSIBLE;
         }
-        // The last push may have been ahead of its server's clock, and that ahead of this one's. More is a clock since
-        // set back.
-        if (state.uplinks.lastMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
-            state.uplinks.set(slot, Schedule.NEVER_PUSHED);
-        }
+        forgetIfMisdated(state, slot, nowMillis);
         if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
-            return contradicts(state, slot, push, value) ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
+            boolean contradicts = state.saferRules
+                    ? !takeRepeat(state, slot, push, value, nowMillis)
+                    : PointReadings.contradicts(state, slot, push, value);
+            return contradicts ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
         }
         state.locationEpochs.correct(slot, nowMillis);
-        long dateMillis = dateOf(state, slot, push);
+        boolean newest = state.saferRules
+                ? take(state, slot, push, value, nowMillis)
+                : PointReadings.takePush(state, slot, push, value, nowMillis);
+        return newest ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
+    }
+
+    /** The last push may have been ahead of its server's clock, and that ahead of this one's. More is a clock since set back. */
+    static void forgetIfMisdated(ShardState state, int slot, long nowMillis) {
+        if (state.uplinks.lastMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
+            state.uplinks.set(slot, Schedule.NEVER_PUSHED);
+            NewestObservation known = state.newest.get(slot);
+            state.newest.set(slot, known != null && known.source() == Source.PUSHED ? known.ofNoSource() : known);
+        }
+    }
+
+    /** Takes a push that is later than the sensor's last, and says whether it was the newest. */
+    private static boolean take(ShardState state, int slot, Push push, double value, long nowMillis) {
+        Use use = note(state, slot, push, value);
+        // Its arrival bounds the date of a push whose clock is ahead.
+        long dateMillis = push.getTakenAtMs() - push.getAheadMs();
+        // A time in whole seconds may stand for any moment of that second.
+        boolean truncated = push.getAheadMs() == 0 && dateMillis % 1_000 == 0;
+        long latestMillis = truncated ? Math.clamp(nowMillis, dateMillis, dateMillis + 999) : dateMillis;
+        TimeInterval when = new TimeInterval(dateMillis, latestMillis);
+        Observation seen = new Observation(Source.PUSHED, value, when, dateMillis, nowMillis);
+        Order order = ReadingOrder.admit(state, slot, seen);
+        boolean news = ReadingOrder.isNews(state, slot, seen, order);
+        if (news && !seen.isOutOfService()) {
+            learn(state, slot, asNewest(requireNonNull(state.newest.get(slot)), value, nowMillis), use);
+        }
+        return news;
+    }
+
+    /**
+     * Takes a push that is no later than the sensor's last. If that is still the newest, but a removal or a recovery has dropped its
+     * reading, a repeat brings it back.
+     *
+     * @return false if it has the time of the newest, and says something else
+     */
+    private static boolean takeRepeat(ShardState state, int slot, Push push, double value, long nowMillis) {
+        NewestObservation known = state.newest.get(slot);
+        if (known == null
+                || (known.source() != Source.PUSHED && known.source() != Source.MIXED)
+                || known.disputed()
+                || push.getTakenAtMs()
+                        < Math.max(state.uplinks.lastMillis(slot), known.when().earliestMillis())) {
+            return true;
+        }
+        if (!known.says(value)) {
+            return false;
+        }
+        if (known.when().isDated() && !known.isValue()) {
+            state.table.setAnsweredOut(slot, TimeInterval.at(known.when().earliestMillis()));
+        } else if (known.when().isDated() && state.table.seq(slot) == 0 && !state.pushNumbers.isWaiting(slot)) {
+            Observation seen = asNewest(known, value, nowMillis);
+            if (ReadingOrder.isNews(state, slot, seen, Order.ALIKE)) {
+                learn(state, slot, seen, Use.SETS_VALUE);
+            } else {
+                showOrWait(state, slot, seen);
+            }
+        }
+        return true;
+    }
+
+    /** A push with the date that it was admitted under. So two that arrive together keep their order, and a repeat is no younger. */
+    private static Observation asNewest(NewestObservation newest, double value, long nowMillis) {
+        return new Observation(
+                Source.PUSHED, value, newest.when(), newest.when().earliestMillis(), nowMillis);
+    }
+
+    /** Adds a push to its sensor's schedule. */
+    static Use note(ShardState state, int slot, Push push, double value) {
         long previousMillis = state.uplinks.lastMillis(slot);
         boolean sampled = state.uplinks.note(
                 slot, push.getTakenAtMs(), value == state.contents.forecaster().lastValue(slot));
-        Observation seen = new Observation(Source.PUSHED, value, TimeInterval.at(dateMillis), dateMillis, nowMillis);
-        Use use = !sampled ? Use.SETS_VALUE : isFirstOfItsSpell(push, previousMillis) ? Use.TRAINS : Use.TESTS;
-        return take(state, slot, seen, use) ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
+        return !sampled ? Use.SETS_VALUE : isFirstOfItsSpell(push, previousMillis) ? Use.TRAINS : Use.TESTS;
     }
 
     /** Whether a push is its sensor's first in a spell of {@link #TRAINING_MILLIS}. Each sensor's spells start at a time of its own. */
@@ -164,74 +235,28 @@ final class Pushes {
                 != (previousMillis + phaseMillis) / TRAINING_MILLIS;
     }
 
-    /** Its arrival bounds the date of a push whose clock is ahead. Two that arrive together still keep their order. */
-    private static long dateOf(ShardState state, int slot, Push push) {
-        long knownMillis = knownMillis(state, slot);
-        long arrivedMillis = push.getTakenAtMs() - push.getAheadMs();
-        return knownMillis <= state.uplinks.lastMillis(slot) ? Math.max(arrivedMillis, knownMillis + 1) : arrivedMillis;
-    }
-
-    /** The date of the sensor's newest value or "out of service". */
-    static long knownMillis(ShardState state, int slot) {
-        return Math.max(
-                state.contents.forecaster().lastReadMillis(slot),
-                state.table.outOfServiceTime(slot).earliestMillis());
-    }
-
-    /** Whether the newest that is known of the sensor has this push's time, and says something else. */
-    private static boolean contradicts(ShardState state, int slot, Push push, double value) {
-        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
-            return push.hasValue() && state.table.outOfServiceTime(slot).earliestMillis() == push.getTakenAtMs();
-        }
-        Forecaster forecaster = state.contents.forecaster();
-        return forecaster.lastReadMillis(slot) == push.getTakenAtMs() && forecaster.lastValue(slot) != value;
-    }
-
-    private static boolean takeOutOfService(ShardState state, int slot, Observation seen) {
-        // With no reading, the table holds the date of the last move.
-        boolean elsewhere = state.locationEpochs.rulesOut(slot, seen.dateMillis())
-                || (state.table.seq(slot) == 0 && seen.dateMillis() <= Observations.readingMillis(state, slot, seen));
-        if (elsewhere || Observations.isBeforeReading(state, slot, seen)) {
-            return false;
-        }
-        Observations.storeOutOfService(state.table, slot, seen);
-        return state.table.outOfServiceTime(slot).earliestMillis() == seen.dateMillis();
-    }
-
-    /** Takes an observation that has no number of its own, and says whether it was the newest. */
-    static boolean take(ShardState state, int slot, Observation seen, Use use) {
-        if (seen.source() == Source.PUSHED && ReportOrder.holdsBack(state, slot, seen)) {
-            return false;
-        }
-        if (seen.isOutOfService()) {
-            return takeOutOfService(state, slot, seen);
-        }
-        if (!Observations.isLatest(state, slot, seen) || Observations.yieldsToOutOfService(state, slot, seen)) {
-            return false;
-        }
+    /** Takes the sensor's newest value, which has no number of its own. */
+    static void learn(ShardState state, int slot, Observation seen, Use use) {
         state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), use != Use.SETS_VALUE);
         if (use == Use.TRAINS && state.arms.get(slot) == null) {
             state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis());
         } else {
             state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());
         }
+        showOrWait(state, slot, seen);
+    }
+
+    private static void showOrWait(ShardState state, int slot, Observation seen) {
         boolean confirms = verifies(state, slot, seen.heardMillis()) && seen.value() == state.table.value(slot);
         if (confirms || awaitsContact(state, slot, seen.heardMillis())) {
-            Observations.storeInService(state.table, slot);
+            ShownReadings.storeHeardFrom(state.table, slot);
             state.pushNumbers.setWaiting(slot, true);
             if (!confirms) {
                 state.unvouch(slot);
             }
         } else {
-            Observations.storeReading(state, slot, seen.value(), nextSeq(state, slot), seen.dateMillis(), 0);
+            ShownReadings.store(state, slot, seen.value(), nextSeq(state, slot), seen.dateMillis(), 0);
         }
-        return true;
-    }
-
-    /** Leaves a sensor unchecked until its next value, since two that differ may have come in either order. */
-    static void trustNeither(ShardState state, int slot) {
-        state.table.setFlag(slot, SensorTable.OUTDATED, true);
-        state.pushNumbers.setWaiting(slot, false);
     }
 
     /** Call it once a charge has closed, and its arm is known. */
@@ -246,7 +271,8 @@ final class Pushes {
         return state.pushNumbers.taken(slot) > 0;
     }
 
-    private static void show(ShardState state, int slot) {
+    /** Ends the wait of a push. Call it too before a model is cleared, since that is all that holds the value. */
+    static void show(ShardState state, int slot) {
         Forecaster forecaster = state.contents.forecaster();
         state.table.setReading(
                 slot, forecaster.lastValue(slot), nextSeq(state, slot), forecaster.lastReadMillis(slot), 0);

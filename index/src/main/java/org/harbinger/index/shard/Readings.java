@@ -1,16 +1,17 @@
 package org.harbinger.index.shard;
 
-import static org.harbinger.index.shard.Observations.SLOWEST_RADIO_MILLIS;
+import static java.util.Objects.requireNonNull;
+import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.ReadingOrder.Order;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes what a gateway brought from a sensor, as an {@link Observation}, into the table, the forecasts and the planner.
+ * {@link ReadingOrder} says whether it is the newest.
  *
  * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
  * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already, or is older
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Readings {
     /**
-     * Goes into each {@link Close} that holds an answer. An entry with lower rules is applied as its release did, by {@link
-     * ReleasedReadings}, since some replicas hold it in their snapshots.
+     * Goes into each {@link Close} that holds an answer. Before cluster version 9, it says which release's rules apply: {@link
+     * PointReadings} has these, and {@link ReleasedReadings} the lower ones.
      */
     public static final int RULES = 6;
 
@@ -38,43 +40,80 @@ public final class Readings {
     private Readings() {}
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
-        if (close.getRules() <= ReleasedReadings.LAST_RULES) {
-            ReleasedReadings.learnAnswer(state, slot, close, charge);
-            return;
-        }
-        Planner planner = state.contents.planner();
-        SensorTable table = state.table;
-        long askedMillis = charge.getChargedAtMs();
-        state.locationEpochs.correct(slot, askedMillis);
-        Observation seen =
-                ifUsable(state, slot, close, answerIn(close, askedMillis, latestKnownMillis(state, slot, askedMillis)));
-        if (seen != null && isOvertaken(state, slot, seen)) {
-            planner.onRepeat(slot, askedMillis);
-        } else if (seen == null || seen.isOutOfService()) {
-            planner.onOutcome(slot, Double.NaN, askedMillis);
-            miss(table, slot, seen);
-        } else if (Pushes.hasPassedCharge(state, slot)) {
-            planner.onOutcome(slot, seen.value(), askedMillis);
-            Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE);
-        } else if (seen.source() == Source.MEASURED_ON_REQUEST || Observations.isLatest(state, slot, seen)) {
-            learn(state, slot, seen, charge.getGateway());
-            boolean verifies = seen.source() == Source.MEASURED_ON_REQUEST && !table.has(slot, SensorTable.MARKED_OUT);
-            Observations.storeReading(
-                    state, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
+        if (state.saferRules) {
+            takeAnswer(state, slot, close, charge);
+        } else if (close.getRules() > ReleasedReadings.LAST_RULES) {
+            PointReadings.learnAnswer(state, slot, close, charge);
         } else {
-            planner.onRepeat(slot, askedMillis);
-            table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
-            table.setMisses(slot, 0);
+            ReleasedReadings.learnAnswer(state, slot, close, charge);
         }
     }
 
-    private static void learn(ShardState state, int slot, Observation seen, String gateway) {
+    /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
+    static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
+        if (state.saferRules) {
+            return takeReport(state, slot, report, heardMillis);
+        }
+        return report.getRules() > ReleasedReadings.LAST_RULES
+                ? PointReadings.learnReport(state, slot, report, heardMillis)
+                : ReleasedReadings.learnReport(state, slot, report, heardMillis);
+    }
+
+    /** Takes a report whose number is not the highest. If a push may have passed that, only its time shows whether it is new. */
+    static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
+        if (!state.saferRules) {
+            PointReadings.learnPassedReport(state, slot, report, heardMillis);
+        } else if (Pushes.hasPassedCharge(state, slot) || report.getSeq() <= state.table.lastSeq(slot)) {
+            Observation seen = ifUsable(state, slot, report, reportIn(state, slot, Source.MIXED, report, heardMillis));
+            if (seen != null) {
+                takeAsPush(state, slot, seen, ReadingOrder.admit(state, slot, seen));
+            }
+        }
+    }
+
+    private static void takeAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
+        Planner planner = state.contents.planner();
+        SensorTable table = state.table;
+        long askedMillis = charge.getChargedAtMs();
+        Observation answer = answerIn(state, slot, close, askedMillis);
+        state.locationEpochs.correct(slot, answer.heardMillis());
+        Observation seen = ifUsable(state, slot, close, answer);
+        if (seen == null) {
+            planner.onOutcome(slot, Double.NaN, askedMillis);
+            miss(table, slot);
+            return;
+        }
+        boolean measured = seen.source() == Source.MEASURED_ON_REQUEST;
+        Order order = ReadingOrder.admit(state, slot, seen, measured && !charge.getRaced());
+        boolean news = ReadingOrder.isNews(state, slot, seen, order);
+        if (seen.isOutOfService() && order != Order.EARLIER) {
+            planner.onOutcome(slot, Double.NaN, askedMillis);
+            miss(table, slot);
+        } else if (seen.isOutOfService() || !(news || (measured && mayBeShown(state, slot, order)))) {
+            planner.onRepeat(slot, askedMillis);
+            if (!table.has(slot, SensorTable.ANSWERED_OUT)) {
+                table.setMisses(slot, 0);
+            }
+        } else if (Pushes.hasPassedCharge(state, slot)) {
+            planner.onOutcome(slot, seen.value(), askedMillis);
+            takeAsPush(state, slot, seen, order);
+        } else {
+            planner.onOutcome(slot, seen.value(), seen.dateMillis());
+            if (news) {
+                teach(state, slot, seen, charge.getGateway());
+            }
+            boolean verifies = measured
+                    && requireNonNull(state.newest.get(slot)).says(seen.value())
+                    && !table.has(slot, SensorTable.MARKED_OUT);
+            ShownReadings.store(
+                    state, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
+        }
+    }
+
+    /** Gives the forecasts a value that a probe brought. */
+    static void teach(ShardState state, int slot, Observation seen, String gateway) {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
-        state.contents.planner().onOutcome(slot, value, takenMillis);
-        if (state.pushNumbers.isWaiting(slot) && takenMillis < Observations.historyMillis(state, slot, seen)) {
-            return; // The forecast rests on a push from after the probe was sent.
-        }
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
             state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
@@ -84,54 +123,50 @@ public final class Readings {
         }
     }
 
-    /**
-     * Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. Its number has shown
-     * that it follows the last reading, whatever their dates say.
-     */
-    static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
-        if (report.getRules() <= ReleasedReadings.LAST_RULES) {
-            return ReleasedReadings.learnReport(state, slot, report, heardMillis);
-        }
-        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
-        if (seen != null && isOvertaken(state, slot, seen)) {
+    private static boolean takeReport(ShardState state, int slot, Close report, long heardMillis) {
+        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, Source.REPORTED, report, heardMillis));
+        if (seen == null) {
+            miss(state.table, slot);
             return false;
         }
-        if (seen != null) {
-            ReportOrder.note(state, slot, report, seen);
+        Order order = ReadingOrder.admit(state, slot, seen);
+        boolean news = ReadingOrder.isNews(state, slot, seen, order);
+        if (seen.isOutOfService() && order != Order.EARLIER) {
+            miss(state.table, slot);
         }
-        if (seen == null || seen.isOutOfService()) {
-            miss(state.table, slot, seen);
+        if (seen.isOutOfService() || !(news || mayBeShown(state, slot, order))) {
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
         state.contents.planner().onReport(slot, seen.value(), madeMillis);
         state.armedOdds.test(slot, seen.value(), madeMillis, true);
-        long takenMillis = Math.max(seen.dateMillis(), Observations.readingMillis(state, slot, seen) + 1);
-        Forecaster forecaster = state.contents.forecaster();
-        long historyMillis = Observations.historyMillis(state, slot, seen);
-        // Its gateway is unsure of its age, so a push may have come before it or after.
-        boolean unordered = state.pushNumbers.isWaiting(slot)
-                && historyMillis >= seen.dateMillis() + SLOWEST_RADIO_MILLIS
-                && historyMillis < madeMillis;
-        boolean disputed = unordered && forecaster.lastValue(slot) != seen.value();
-        if (madeMillis > historyMillis && !unordered) {
-            forecaster.observe(slot, seen.value(), takenMillis);
+        // Its number has shown that it follows the last reading.
+        long takenMillis = order == Order.LATER
+                ? requireNonNull(state.newest.get(slot)).when().earliestMillis()
+                : Math.clamp(state.table.takenAtMillis(slot) + 1, seen.dateMillis(), madeMillis);
+        if (news) {
+            state.contents.forecaster().observe(slot, seen.value(), takenMillis);
         }
-        Observations.storeReading(state, slot, seen.value(), report.getSeq(), takenMillis, 0);
-        if (disputed) {
-            Pushes.trustNeither(state, slot);
-        }
+        ShownReadings.store(state, slot, seen.value(), report.getSeq(), takenMillis, 0);
         return true;
     }
 
-    /** Takes a report whose number a push has passed, if it is surely later than all that is known. */
-    static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
-        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, report, heardMillis));
-        if (seen != null
-                && !ReportOrder.isRepeat(state, slot, report)
-                && Pushes.take(state, slot, seen, Pushes.Use.SETS_VALUE)) {
-            ReportOrder.note(state, slot, report, seen);
+    /** For an answer or a report that can no longer be shown under its own number. */
+    private static void takeAsPush(ShardState state, int slot, Observation seen, Order order) {
+        if (!seen.isOutOfService() && ReadingOrder.isNews(state, slot, seen, order)) {
+            Pushes.learn(state, slot, seen, Pushes.Use.SETS_VALUE);
         }
+    }
+
+    /**
+     * Whether a value that follows the shown reading may take its place, though it is no news. That keeps its arm alive while the
+     * forecast rests on a later push or history.
+     */
+    private static boolean mayBeShown(ShardState state, int slot, Order order) {
+        return order == Order.ALIKE
+                || (order == Order.EARLIER
+                        && !state.table.has(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED)
+                        && state.contents.forecaster().lastReadMillis(slot) > state.table.takenAtMillis(slot));
     }
 
     /** When a report was most likely made. */
@@ -139,55 +174,45 @@ public final class Readings {
         return heardMillis - report.getAgeMs();
     }
 
-    /** Whether a value gives way to a later "out of service", or the other way round. */
-    private static boolean isOvertaken(ShardState state, int slot, Observation seen) {
-        return seen.isOutOfService()
-                ? Observations.isBeforeReading(state, slot, seen)
-                : Observations.yieldsToOutOfService(state, slot, seen);
-    }
-
-    /** A contact has brought no value. It may have brought an "out of service". */
-    private static void miss(SensorTable table, int slot, @Nullable Observation outOfService) {
+    /** A contact has brought no value. */
+    private static void miss(SensorTable table, int slot) {
         table.setMisses(slot, table.misses(slot) + 1);
-        if (outOfService != null) {
-            Observations.storeOutOfService(table, slot, outOfService);
-        }
     }
 
-    /** A stored sample's age counts back from before its probe. So its date may be early, as may the one that it is compared with. */
-    private static Observation answerIn(Close close, long askedMillis, long nowMillis) {
-        if (close.getEnding() == Ending.ENDING_READING) {
-            return observation(Source.MEASURED_ON_REQUEST, close, TimeInterval.at(askedMillis), askedMillis, nowMillis);
-        }
-        long dateMillis = askedMillis - close.getAgeMs();
-        TimeInterval when = new TimeInterval(dateMillis - SLOWEST_RADIO_MILLIS, dateMillis + SLOWEST_RADIO_MILLIS);
-        return observation(Source.STORED, close, when, dateMillis, nowMillis);
-    }
-
-    /** No probe times a report's journey, so its date allows for the slowest radio. */
-    private static Observation reportIn(ShardState state, int slot, Close report, long heardMillis) {
-        long madeMillis = madeMillis(report, heardMillis);
-        long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
-        // In doubt a sensor is taken out of service, since that never makes it a match.
-        long latestMillis = madeMillis + (isOutOfService(report) ? SLOWEST_RADIO_MILLIS : 0);
+    /** The probe reached the sensor between its charge and its answer. A stored sample's age counts back from then. */
+    private static Observation answerIn(ShardState state, int slot, Close close, long askedMillis) {
+        long heardMillis = Math.max(askedMillis, close.getHeardAtMs());
+        boolean measured =
+                close.getEnding() == Ending.ENDING_READING || (isOutOfService(close) && close.getAgeMs() == 0);
+        long dateMillis = measured ? askedMillis : askedMillis - close.getAgeMs();
+        // A gateway that is unsure of an age gives a greater one.
+        long leastAgeMillis = measured ? 0 : Math.max(0, close.getAgeMs() - SLOWEST_RADIO_MILLIS);
         return observation(
-                Source.REPORTED,
-                report,
-                new TimeInterval(dateMillis, latestMillis),
+                measured ? Source.MEASURED_ON_REQUEST : Source.STORED,
+                close,
+                new TimeInterval(dateMillis, heardMillis - leastAgeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
 
-    /**
-     * An answer's entry does not say when it was logged, which may be long after it was asked for. A push that came in between must not
-     * be taken for one from a clock that was ahead.
-     */
-    private static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
-        return Math.max(heardMillis, state.uplinks.lastMillis(slot));
+    /** No probe times a report's journey, so its date allows for the slowest radio. */
+    private static Observation reportIn(ShardState state, int slot, Source source, Close report, long heardMillis) {
+        long madeMillis = madeMillis(report, heardMillis);
+        long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
+        return observation(
+                source,
+                report,
+                new TimeInterval(dateMillis, madeMillis),
+                dateMillis,
+                latestKnownMillis(state, slot, heardMillis));
     }
 
-    private static Observation observation(
-            Source source, Close close, TimeInterval when, long dateMillis, long heardMillis) {
+    /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */
+    private static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
+        return Math.max(Math.max(heardMillis, state.time.getWallMs()), state.uplinks.lastMillis(slot));
+    }
+
+    static Observation observation(Source source, Close close, TimeInterval when, long dateMillis, long heardMillis) {
         if (!isOutOfService(close)) {
             return new Observation(source, Precision.asWritten(close.getValue()), when, dateMillis, heardMillis);
         }
@@ -199,7 +224,7 @@ public final class Readings {
     }
 
     /** Null if the contact brought nothing, a sample of unknown or great age, or a value that the sensor cannot have measured. */
-    private static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
+    static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
         Kind kind = state.contents.kind();
         boolean dated = seen.source() == Source.MEASURED_ON_REQUEST
                 || (close.getEnding() == Ending.ENDING_STALE_READING
@@ -211,7 +236,7 @@ public final class Readings {
         return isOutOfService(close) || (dated && possible) ? seen : null;
     }
 
-    private static boolean isOutOfService(Close close) {
+    static boolean isOutOfService(Close close) {
         return close.getEnding() == Ending.ENDING_OUT_OF_SERVICE;
     }
 }

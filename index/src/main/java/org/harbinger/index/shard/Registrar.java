@@ -4,7 +4,6 @@ import java.util.List;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Forecaster;
-import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -191,6 +190,18 @@ final class Registrar {
         if (Math.max(table.takenAtMillis(slot), state.contents.forecaster().lastReadMillis(slot)) <= movedMillis) {
             state.forgetReadings(slot);
         }
+        NewestObservation newest = state.newest.get(slot);
+        if (newest != null && newest.when().earliestMillis() <= movedMillis) {
+            state.forgetReadings(slot);
+            forgetNewest(slot);
+        }
+    }
+
+    /** What a sensor said elsewhere has no place in the order here. The date of its move rules that out. */
+    private void forgetNewest(int slot) {
+        state.newest.set(slot, null);
+        table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
     }
 
     /** A mark or a lower capacity forgets when the sensor said that it is out of service. Only older entries leave it so. */
@@ -237,7 +248,7 @@ final class Registrar {
             forgetIfElsewhere(slot, row.getCarried(), command);
         }
         // A first version, as from a backup, was nowhere before.
-        if (row.hasCarried() && row.getVersion() > 1) {
+        if (row.hasCarried() && row.getVersion() > 1 && !row.getIsNew()) {
             note(row.getId(), row.getVersion(), Step.STEP_ARRIVED, point(row.getLat(), row.getLon()), null);
         }
     }
@@ -279,7 +290,9 @@ final class Registrar {
             // Its device may still hold a sample from there, and only one later than this is taken.
             table.setReading(slot, Double.NaN, 0, command.getAtMs(), 0);
             table.setMisses(slot, 0);
-            table.setFlag(slot, SensorTable.ANSWERED_OUT, false);
+            forgetNewest(slot);
+        } else if (!same && state.saferRules && carried.hasPlace()) {
+            forgetNewest(slot);
         }
     }
 
@@ -357,24 +370,7 @@ final class Registrar {
         } catch (Refusal | IllegalArgumentException problem) {
             return invalid(problem);
         }
-        long lastReadMillis = state.contents.forecaster().lastReadMillis(slot);
-        // With no reading, the date is that of a move. Older logs give a move none.
-        boolean moved = table.seq(slot) == 0 && table.takenAtMillis(slot) > 0;
-        if (moved || (sparesUndated && Misdating.isUndated(state, slot))) {
-            model = Habits.aloneUnlessReadAfter(state.contents.kind(), model, table.takenAtMillis(slot));
-        }
-        if (state.locationEpochs.has(slot)) {
-            model = Habits.aloneUnlessReadAfter(
-                    state.contents.kind(), model, state.locationEpochs.get(slot).getSinceMs());
-        }
-        if (state.kindSpec.getJudgesModels()) {
-            model = Habits.aloneUnlessPossible(state.contents.kind(), model, table.capacity(slot));
-        }
-        state.contents.forecaster().uploadModel(slot, model);
-        if (state.contents.forecaster().lastReadMillis(slot) > lastReadMillis) {
-            table.setFlag(slot, SensorTable.OUTDATED, false);
-            state.pushNumbers.setWaiting(slot, false);
-        }
+        Histories.take(state, slot, model, sparesUndated);
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
     }

@@ -32,6 +32,7 @@ record SensorRows(
         LocationEpochs locationEpochs,
         PushNumbers pushNumbers,
         UplinkSchedules uplinks,
+        NewestColumn newest,
         IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
@@ -92,6 +93,10 @@ record SensorRows(
         LastReport report = pushNumbers.lastReport(slot);
         if (report != null) {
             carried.getPushedBuilder().setReport(report);
+        }
+        NewestObservation said = newest.get(slot);
+        if (said != null) {
+            carried.setNewest(said.stored());
         }
         if (locationEpochs.has(slot)) {
             carried.setStay(locationEpochs.get(slot));

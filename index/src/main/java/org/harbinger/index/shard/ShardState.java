@@ -65,6 +65,8 @@ public final class ShardState {
 
     final PushNumbers pushNumbers;
     final UplinkSchedules uplinks;
+    /** Empty without {@link #saferRules}. */
+    final NewestColumn newest;
 
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
@@ -92,6 +94,7 @@ public final class ShardState {
         modelVersions = new NarrowColumn(header.getRows());
         pushNumbers = new PushNumbers(table, header.getRows());
         uplinks = new UplinkSchedules(header.getRows());
+        newest = new NewestColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
         armedOdds = new ArmedOdds(kind, arms, forecaster);
         if (header.getArmUnreliability() > 0) {
@@ -183,6 +186,15 @@ public final class ShardState {
     /** Call it before the first entry of that version is applied. */
     void takeSaferRules() {
         saferRules = true;
+        IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
+    }
+
+    /** For a sensor whose readings came without their order. */
+    void inferOrder(int slot) {
+        newest.set(slot, saferRules ? InferredOrder.of(this, slot) : null);
+        if (saferRules) {
+            pushNumbers.setLastReport(slot, null);
+        }
     }
 
     /** Only before the state is shown to searches. */
@@ -235,6 +247,11 @@ public final class ShardState {
         if (sameKind && !carried.getModel().isEmpty()) {
             contents.forecaster().importModel(slot, carried.getModel().toByteArray());
         }
+        if (saferRules && sameKind && carried.hasNewest()) {
+            newest.set(slot, NewestObservation.of(carried.getNewest()));
+        } else {
+            inferOrder(slot);
+        }
         forgetImpossibleReading(slot);
         return slot;
     }
@@ -264,15 +281,7 @@ public final class ShardState {
 
     /** Call whenever a slot's capacity is set. Every rebuild does, so a replica that did not would come to differ. */
     void forgetImpossibleReading(int slot) {
-        if (table.seq(slot) != 0 && !contents.kind().accepts(table.value(slot), table.capacity(slot))) {
-            forgetReadings(slot);
-        } else if (kindSpec.getJudgesModels()) {
-            // An uploaded history, or the model in a backup, can end in a value that no reading here has had.
-            double last = contents.forecaster().lastValue(slot);
-            if (!Double.isNaN(last) && !contents.kind().accepts(last, table.capacity(slot))) {
-                keepOnlyHabits(slot);
-            }
-        }
+        ImpossibleValues.forget(this, slot);
     }
 
     /** Takes a later description of the kind that judges values as the present one does. */
@@ -287,7 +296,7 @@ public final class ShardState {
     /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */
     void forgetReadings(int slot) {
         table.setReading(slot, Double.NaN, 0, 0, 0);
-        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
+        unvouch(slot);
         arms.set(slot, null);
         keepOnlyHabits(slot);
     }
@@ -319,10 +328,12 @@ public final class ShardState {
         owe(slot, Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot))), afterChange);
     }
 
-    /** Keeps a sensor's last reading from verifying anything, and forgets when it said that it is out of service. */
+    /** Keeps a sensor's last reading from verifying anything. The old rules also forget when it said that it is out of service. */
     void unvouch(int slot) {
         table.setReading(slot, table.value(slot), table.seq(slot), table.takenAtMillis(slot), 0);
-        table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
+        if (!saferRules) {
+            table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
+        }
     }
 
     /** Leaves a departure record in the slot. */
@@ -374,6 +385,7 @@ public final class ShardState {
                 locationEpochs,
                 pushNumbers,
                 uplinks,
+                newest,
                 contents.forecaster()::exportModel);
     }
 
@@ -390,6 +402,7 @@ public final class ShardState {
                 locationEpochs.copy(),
                 pushNumbers.copy(),
                 uplinks.copy(),
+                newest.copy(),
                 contents.forecaster().captureModels());
     }
 }

@@ -9,6 +9,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.History;
 import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.ModelUpload;
@@ -20,16 +21,24 @@ import org.harbinger.index.shard.wire.UploadModels;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dock's uploaded history ends with 1 bike, and it then tells of 40 at some other time. */
 @Tag("fast")
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class HistoryAndSampleTest {
     private static final long END_MILLIS = 1_800_000_000_000L;
 
     private final ShardState state = ShardStateTest.opened();
     private final Forecaster forecaster = state.contents.forecaster();
+
+    @Parameter
+    private boolean saferRules;
 
     @BeforeEach
     void upload() {
@@ -44,6 +53,9 @@ class HistoryAndSampleTest {
                 0,
                 Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
                         .fitSensor(history));
+        if (saferRules) {
+            state.takeSaferRules();
+        }
     }
 
     @Test
@@ -82,6 +94,7 @@ class HistoryAndSampleTest {
 
     @Test
     void anOldLogEntryIsAppliedAsOtherReplicasHaveAppliedIt() {
+        state.saferRules = false;
         answer(sample(300_000).setRules(2), END_MILLIS + 1_000);
 
         assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS - 299_000);
@@ -164,8 +177,11 @@ class HistoryAndSampleTest {
     void aWordThatItIsOutOfServiceRejectsItOnlyIfItIsLater(long ageMillis, boolean evidence) {
         answer(sample(ageMillis).setEnding(Ending.ENDING_OUT_OF_SERVICE), END_MILLIS + 60_000);
 
+        // The old rules let the earlier word put the history in doubt.
+        long otherwiseMillis = saferRules ? 60_000 : EvidenceAge.UNKNOWN_MILLIS;
         assertThat(state.contents.search().evidence().ageMillis(0, END_MILLIS + 60_000))
-                .isEqualTo(evidence ? ageMillis : EvidenceAge.UNKNOWN_MILLIS);
+                .isEqualTo(evidence ? ageMillis : otherwiseMillis);
+        assertThat(state.table.has(0, SensorTable.ANSWERED_OUT)).isEqualTo(evidence || !saferRules);
     }
 
     private static Close.Builder sample(long ageMillis) {

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One dock's pushes, among its probes and reports. */
 @Tag("fast")
@@ -43,7 +42,7 @@ class PushesTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
     private static final double OUT = Double.NaN;
 
-    private ShardState state = ShardStateTest.opened();
+    private ShardState state = opened();
     private long nowMillis = START_MILLIS;
 
     @BeforeEach
@@ -134,18 +133,19 @@ class PushesTest {
     }
 
     @Test
-    void oneFromAfterTheProbeWasSentIsShownOnceThatHasStoppedVerifying() {
+    void oneFromAfterTheAnswerWasHeardKeepsThatFromVerifyingAndIsShownAtOnce() {
         long seq = charge();
+        Close.Builder answer = close(seq, 7).setHeardAtMs(nowMillis + 50);
         nowMillis += 100;
         push(4, 0);
-        answer(seq, 7);
-        assertShown(7, seq);
-        assertThat(forecaster().lastValue(slot())).isEqualTo(4);
 
-        assertThat(showDueAfter(1_000)).isEmpty();
-        showDueAfter(4_000);
+        contacts(Contacts.newBuilder().addCloses(answer));
 
         assertShown(4, seq + 1);
+        assertThat(table().sentTickMillis(slot())).isZero();
+        assertThat(forecaster().lastValue(slot())).isEqualTo(4);
+        assertThat(evidenceMillis()).isEqualTo(nowMillis);
+        assertThat(showDueAfter(5_000)).isEmpty();
     }
 
     @Test
@@ -335,18 +335,20 @@ class PushesTest {
         push(3, -1_000);
         long seq = passed ? passedArm() : arm();
         cross(close(seq + 1, 0).setEnding(Ending.ENDING_OUT_OF_SERVICE).setDoubtMs(doubtMillis));
+        push(5, -11_000);
+        assertThat(table().outOfServiceTime(slot()).isDated()).isEqualTo(doubtMillis == 0);
 
+        // The report may have spent over 6 s on the radio.
         push(5, -6_000);
 
         assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isTrue();
-        assertThat(table().outOfServiceTime(slot()).isDated()).isEqualTo(doubtMillis == 0);
+        assertThat(table().outOfServiceTime(slot()).isDated()).isFalse();
         nowMillis += 1;
         push(6, 0);
         assertThat(table().has(slot(), SensorTable.ANSWERED_OUT)).isFalse();
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/push-replaces-passed-report.md", withExceptions = AssertionError.class)
     void aReportedOutOfServiceOutlastsTheSensorsFirstPushFromJustBeforeIt() {
         cross(close(arm() + 1, 0).setEnding(Ending.ENDING_OUT_OF_SERVICE));
 
@@ -375,7 +377,7 @@ class PushesTest {
                 .getFirst()
                 .getCarried();
         assertThat(push(5, -500)).isEqualTo(PUSH_FATE_NOT_HERE);
-        state = ShardStateTest.opened();
+        state = opened();
         place(row(2).setLat(1).setCarried(carried));
         nowMillis += 1_000;
 
@@ -416,6 +418,12 @@ class PushesTest {
             push(random.nextInt(3), 0);
         }
         assertThat(forecaster().exportLearnt()).isNotNull();
+    }
+
+    static ShardState opened() {
+        ShardState opened = ShardStateTest.opened();
+        opened.takeSaferRules();
+        return opened;
     }
 
     private static Registration.Builder row(long version) {
@@ -526,7 +534,7 @@ class PushesTest {
     }
 
     private List<Long> contacts(Contacts.Builder entry) {
-        entry.setTerm(1).setTickMs(nowMillis - START_MILLIS).setSeenChange(table().change());
+        entry.setTerm(1).setAtMs(nowMillis).setTickMs(nowMillis - START_MILLIS).setSeenChange(table().change());
         return Accounts.apply(state, entry.build(), (_, _) -> {});
     }
 

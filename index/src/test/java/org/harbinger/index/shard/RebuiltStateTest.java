@@ -44,7 +44,15 @@ class RebuiltStateTest {
     private long tickMillis;
     private boolean currentRules;
     private boolean withPushes;
+    private int saferRulesFromStep = -1;
     private final Map<String, LastReading> shown = new HashMap<>();
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2, 3})
+    void shouldDoSoAcrossTheChangeToTheSaferRules(long seed) {
+        saferRulesFromStep = 400 * (int) seed;
+        shouldDoSoWithPushesWhoseNumbersNeverFall(seed);
+    }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -68,6 +76,10 @@ class RebuiltStateTest {
         ShardState rebuilt = opened();
 
         for (int step = 0; step < 2_000; step++) {
+            if (step == saferRulesFromStep) {
+                steady.takeSaferRules();
+                rebuilt.takeSaferRules();
+            }
             Command command = random.nextInt(5) == 0
                     ? registryCommand()
                     : withPushes && random.nextInt(3) == 0 ? pushes() : contacts();

@@ -19,16 +19,24 @@ import org.harbinger.index.shard.wire.Registration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dock gives values and words that it is out of service, 30 s apart, and some are stored ones from earlier. */
 @Tag("fast")
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class ServiceOrderTest {
+    @Parameter
+    private boolean saferRules;
+
     private ShardState state = ShardStateTest.opened();
     private long nowMillis = 1_800_000_000_000L;
     private long seq;
+    private long radioMillis;
     private int rules = Readings.RULES;
 
     @BeforeEach
@@ -147,6 +155,7 @@ class ServiceOrderTest {
 
     @Test
     void aMarkInAnOldLogStillTakesTheDate() {
+        saferRules = false;
         answer(Ending.ENDING_OUT_OF_SERVICE, 0);
 
         place(row(2).setOutOfService(true), 0);
@@ -210,7 +219,7 @@ class ServiceOrderTest {
         say(reported, Ending.ENDING_STALE_READING, 300_000);
         say(reported, Ending.ENDING_STALE_READING, 330_000);
         assertThat(isOut()).isTrue();
-        assertThat(isRejected()).isFalse();
+        assertThat(isRejected()).isEqualTo(saferRules && cause.equals("restore"));
 
         say(reported, Ending.ENDING_STALE_READING, 45_000);
         assertThat(isOut()).isFalse();
@@ -249,6 +258,7 @@ class ServiceOrderTest {
     /** An observation that took 6 s on the radio seems 4 s older than a sample from 2 s before it. */
     @Test
     void aNewSampleThatSeemsSecondsLaterThanTheWordLeavesItUnchecked() {
+        radioMillis = 6_000;
         answer(Ending.ENDING_OUT_OF_SERVICE, 0);
 
         answer(Ending.ENDING_STALE_READING, 26_000);
@@ -286,6 +296,7 @@ class ServiceOrderTest {
         nowMillis = 1_800_000_000_000L;
         seq = 0;
         rules = storyRules;
+        saferRules = false;
         register();
         List<List<Object>> states = new ArrayList<>();
         for (int step = 0; step < 3_000; step++) {
@@ -334,6 +345,9 @@ class ServiceOrderTest {
     }
 
     private void say(boolean reported, Ending ending, long ageMillis) {
+        if (saferRules && rules == Readings.RULES && !state.saferRules) {
+            state.takeSaferRules();
+        }
         nowMillis += 30_000;
         Close close = Close.newBuilder()
                 .setRules(rules)
@@ -341,6 +355,7 @@ class ServiceOrderTest {
                 .setEnding(ending)
                 .setValue(60)
                 .setAgeMs(ageMillis)
+                .setHeardAtMs(nowMillis + radioMillis)
                 .build();
         if (reported) {
             Readings.learnReport(state, slot(), close, nowMillis);

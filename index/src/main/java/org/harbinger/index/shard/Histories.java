@@ -1,0 +1,62 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.ReadingOrder.Order;
+
+/** Takes an uploaded model. Its habits always count, and its last value is an {@link Observation} like any other. */
+final class Histories {
+    /** An upload does not say when it was logged, so it shows no date to be in the future. It is safe to add to. */
+    private static final long HEARD_MILLIS = Long.MAX_VALUE / 2;
+
+    private Histories() {}
+
+    /** The model must be valid. shard.proto explains {@code sparesUndated}. */
+    static void take(ShardState state, int slot, byte[] uploaded, boolean sparesUndated) {
+        Kind kind = state.contents.kind();
+        Forecaster forecaster = state.contents.forecaster();
+        byte[] model = withoutFalseEvidence(state, slot, uploaded, sparesUndated);
+        long lastReadMillis = forecaster.lastReadMillis(slot);
+        Habits.LastValue end = state.saferRules ? Habits.lastValue(kind, model) : null;
+        boolean counts = true;
+        if (end != null) {
+            Observation seen = new Observation(
+                    Source.HISTORY, end.value(), TimeInterval.at(end.atMillis()), end.atMillis(), HEARD_MILLIS);
+            Order order = ReadingOrder.admit(state, slot, seen);
+            counts = order == Order.LATER || order == Order.ALIKE;
+            boolean closedSince = order == Order.EARLIER && state.table.has(slot, SensorTable.ANSWERED_OUT);
+            if (!counts && !closedSince && end.atMillis() > lastReadMillis) {
+                model = Habits.alone(kind, model);
+            }
+        }
+        forecaster.uploadModel(slot, model);
+        if (forecaster.lastReadMillis(slot) > lastReadMillis) {
+            state.table.setFlag(slot, SensorTable.OUTDATED, false);
+            state.pushNumbers.setWaiting(slot, false);
+            if (state.saferRules && counts) {
+                ShownReadings.storeInService(state.table, slot);
+            }
+        }
+    }
+
+    /** Leaves only the habits of a model that ends before the sensor's last move, or in a value that it cannot have measured. */
+    private static byte[] withoutFalseEvidence(ShardState state, int slot, byte[] uploaded, boolean sparesUndated) {
+        SensorTable table = state.table;
+        Kind kind = state.contents.kind();
+        byte[] model = uploaded;
+        // With no reading, the date is that of a move. Older logs give a move none.
+        boolean moved = table.seq(slot) == 0 && table.takenAtMillis(slot) > 0;
+        if (moved || (sparesUndated && Misdating.isUndated(state, slot))) {
+            model = Habits.aloneUnlessReadAfter(kind, model, table.takenAtMillis(slot));
+        }
+        if (state.locationEpochs.has(slot)) {
+            model = Habits.aloneUnlessReadAfter(
+                    kind, model, state.locationEpochs.get(slot).getSinceMs());
+        }
+        return state.kindSpec.getJudgesModels() ? Habits.aloneUnlessPossible(kind, model, table.capacity(slot)) : model;
+    }
+}

@@ -1,0 +1,188 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation.Source;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one rule that puts a sensor's reads, stored samples, reports, pushes, histories and "out of service" in order.
+ *
+ * <p>Each {@link Observation} was made in some interval of time, and is compared with the sensor's {@link NewestObservation}. If both came by a
+ * channel that keeps its own order, that decides. Otherwise what is surely later replaces, and what is surely earlier is dropped. If
+ * the intervals overlap and the values differ, the sensor is unchecked until something is surely later than both.
+ *
+ * <p>The newest is kept apart from the reading and the model, so whatever forgets those leaves the order as it is.
+ *
+ * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/reading-order.md.
+ */
+final class ReadingOrder {
+    /** How an observation compares with all that its sensor had said. */
+    enum Order {
+        LATER,
+        /** Either may be the later, and they say the same. */
+        ALIKE,
+        /** Either may be the later, and they differ. */
+        DISPUTED,
+        /** Something later is known, or it may be from the sensor's former place. */
+        EARLIER
+    }
+
+    private ReadingOrder() {}
+
+    /** Gives an observation its place, and stores a dispute or an "out of service". The caller stores a value. */
+    static Order admit(ShardState state, int slot, Observation seen) {
+        return admit(state, slot, seen, false);
+    }
+
+    /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
+    static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
+        NewestObservation known = known(state, slot, seen.heardMillis());
+        Order order = known == null || askedSince ? Order.LATER : compare(seen, known);
+        NewestObservation next = new NewestObservation(seen.source(), seen.when(), (float) seen.value(), false);
+        if (known != null) {
+            next = order == Order.LATER ? next.saidIn(after(known.when(), seen.when())) : known.or(next);
+        }
+        if (order == Order.EARLIER || (order == Order.LATER && mayPrecedeMove(state, slot, next, seen))) {
+            return Order.EARLIER;
+        }
+        state.newest.set(slot, next);
+        boolean unasked = seen.source() == Source.PUSHED || seen.source() == Source.HISTORY;
+        if (unasked && state.table.has(slot, SensorTable.CHARGED)) {
+            state.openCharges.computeIfPresent(
+                    state.table.id(slot),
+                    (_, open) -> open.toBuilder().setRaced(true).build());
+        }
+        if (seen.isOutOfService() || next.disputed()) {
+            withholdForecast(state, slot, seen, next);
+        }
+        if (state.table.sentTickMillis(slot) != 0 && !askedSince && !next.says(state.table.value(slot))) {
+            state.unvouch(slot);
+        }
+        return order;
+    }
+
+    private static Order compare(Observation seen, NewestObservation known) {
+        if (followsInItsChannel(seen, known) || precedes(known.when(), seen.when())) {
+            return Order.LATER;
+        }
+        if (precedes(seen.when(), known.when())) {
+            return Order.EARLIER;
+        }
+        boolean uploadedAgain = seen.source() == Source.HISTORY && known.source() == Source.HISTORY;
+        return known.says(seen.value()) ? Order.ALIKE : uploadedAgain ? Order.EARLIER : Order.DISPUTED;
+    }
+
+    /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */
+    private static boolean precedes(TimeInterval one, TimeInterval other) {
+        return one.mayPrecede(other) && !other.mayPrecede(one);
+    }
+
+    /**
+     * Callers have dropped a push whose own time, or a report whose number, is not the highest. An "out of service" keeps no number,
+     * and a device that returns to service may give its old sample again, so only times show what follows one of those.
+     */
+    private static boolean followsInItsChannel(Observation seen, NewestObservation known) {
+        return switch (seen.source()) {
+            case PUSHED -> known.source() == Source.PUSHED;
+            case REPORTED ->
+                known.source().hasNumber()
+                        && known.isValue()
+                        && seen.when().latestMillis() + EvidenceAge.SKEW_MILLIS
+                                >= known.when().earliestMillis();
+            case STORED ->
+                known.source() == Source.STORED
+                        && known.isValue()
+                        && seen.dateMillis() > known.when().earliestMillis();
+            case MEASURED_ON_REQUEST, HISTORY, MIXED -> false;
+        };
+    }
+
+    /** What is left of {@code own}, given that it followed {@code earlier}. */
+    private static TimeInterval after(TimeInterval earlier, TimeInterval own) {
+        if (!earlier.isDated() || own.earliestMillis() > earlier.earliestMillis()) {
+            return own;
+        }
+        long earliestMillis = earlier.earliestMillis() + 1;
+        return new TimeInterval(earliestMillis, Math.max(earliestMillis, own.latestMillis()));
+    }
+
+    /** A move marks the probe that is out, so an answer that was measured on request needs no date for this. */
+    private static boolean mayPrecedeMove(ShardState state, int slot, NewestObservation next, Observation seen) {
+        if (seen.source() == Source.MEASURED_ON_REQUEST || !next.when().isDated()) {
+            return false;
+        }
+        long dateMillis = next.when().earliestMillis();
+        // With no reading, the table holds the date of the last move.
+        long movedMillis = state.table.seq(slot) == 0 ? state.table.takenAtMillis(slot) : 0;
+        return state.locationEpochs.rulesOut(slot, dateMillis)
+                || (movedMillis != 0
+                        && dateMillis <= movedMillis
+                        && movedMillis <= seen.heardMillis() + EvidenceAge.SKEW_MILLIS);
+    }
+
+    /** An "out of service" rejects a sensor only if it has a date, and is surely the last thing that it said. */
+    private static void withholdForecast(ShardState state, int slot, Observation seen, NewestObservation next) {
+        TimeInterval when = next.when();
+        if (!seen.isOutOfService() && !state.table.has(slot, SensorTable.ANSWERED_OUT)) {
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+        } else if (next.disputed() || !seen.when().isDated()) {
+            state.table.setAnsweredOut(slot, TimeInterval.noLaterThan(when.latestMillis()));
+        } else {
+            state.table.setAnsweredOut(slot, TimeInterval.at(when.earliestMillis()));
+        }
+    }
+
+    /** Whether a value that has been admitted belongs at the end of the sensor's model. */
+    static boolean isNews(ShardState state, int slot, Observation seen, Order order) {
+        return order == Order.LATER
+                || (order == Order.ALIKE
+                        && (seen.dateMillis() > state.contents.forecaster().lastReadMillis(slot)
+                                || state.table.has(slot, SensorTable.OUTDATED)));
+    }
+
+    /**
+     * A date in the future is from a clock that has been set back. All that is left of it is that it is past, so only what is new
+     * replaces it. A history's date is all that says when it ended, so such a history counts for nothing.
+     */
+    private static @Nullable NewestObservation known(ShardState state, int slot, long nowMillis) {
+        if (isInTheFuture(state.newest.get(slot), nowMillis)) {
+            retractHistory(state, slot);
+        }
+        NewestObservation known = state.newest.get(slot);
+        return known != null && isInTheFuture(known, nowMillis)
+                ? known.saidIn(TimeInterval.noLaterThan(nowMillis - EvidenceAge.SKEW_MILLIS - 1))
+                : known;
+    }
+
+    private static boolean isInTheFuture(@Nullable NewestObservation known, long nowMillis) {
+        long limitMillis = nowMillis + EvidenceAge.SKEW_MILLIS;
+        return known != null
+                && (known.when().earliestMillis() > limitMillis
+                        || known.when().latestMillis() > limitMillis + Observation.SLOWEST_RADIO_MILLIS);
+    }
+
+    /** If the newest is the end of a history, takes that back, since its date has proved to be in the future. */
+    static void retractHistory(ShardState state, int slot) {
+        NewestObservation known = state.newest.get(slot);
+        if (known != null && known.source() == Source.HISTORY) {
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+            state.newest.set(slot, InferredOrder.of(state, slot));
+        }
+    }
+
+    /** The clock that dated the newest has proved wrong. It may be of any age, but was said before this entry. */
+    static void undate(ShardState state, int slot) {
+        NewestObservation known = state.newest.get(slot);
+        if (known == null || known.source() == Source.HISTORY) {
+            return;
+        }
+        long nowMillis = state.time.getWallMs() == 0 ? Long.MAX_VALUE : state.time.getWallMs();
+        TimeInterval when = TimeInterval.noLaterThan(Math.min(known.when().latestMillis(), nowMillis));
+        state.newest.set(slot, known.saidIn(when));
+        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
+            state.table.setAnsweredOut(slot, when);
+        }
+    }
+}

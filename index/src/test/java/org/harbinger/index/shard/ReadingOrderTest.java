@@ -1,0 +1,222 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.shard.OneDock.OUT;
+import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
+import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
+import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_NEWEST;
+
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small cases of the order of readings. {@link TrueOrderTest} has random ones. */
+@Tag("fast")
+class ReadingOrderTest {
+    private final OneDock dock = new OneDock();
+
+    @ParameterizedTest
+    @CsvSource({"12, 0, true", "NaN, 12, true", "12, NaN, true", "12, 0, false", "NaN, 12, false", "12, NaN, false"})
+    void aPushFromDuringAReadThatDiffersLeavesItUncheckedUntilItsNextValue(
+            double pushed, double answered, boolean pushArrivesFirst) {
+        long seq = dock.charge(false);
+        dock.run(500);
+        long takenMillis = dock.nowMillis;
+        if (pushArrivesFirst) {
+            dock.push(pushed, takenMillis);
+        }
+        dock.run(1_500);
+        dock.answer(seq, answered);
+        dock.push(pushed, takenMillis);
+
+        assertThat(dock.mayVerify()).isFalse();
+        dock.run(20_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+        dock.push(3, dock.nowMillis);
+        assertThat(dock.evidence()).isEqualTo("3");
+    }
+
+    @Test
+    void aPushFromDuringAReadThatAgreesLetsItVerify() {
+        long seq = dock.charge(false);
+        dock.run(500);
+        dock.push(12, dock.nowMillis);
+        dock.run(500);
+
+        dock.answer(seq, 12);
+
+        assertThat(dock.mayVerify()).isTrue();
+    }
+
+    @Test
+    void aReadReplacesWhatWasKnownBeforeItThoughTheLeadersClockIsBehind() {
+        dock.push(12, dock.nowMillis);
+        dock.nowMillis -= 1_500;
+
+        dock.answer(dock.charge(false), 0);
+
+        assertThat(dock.evidence()).isEqualTo("0");
+        assertThat(dock.mayVerify()).isTrue();
+    }
+
+    @Test
+    void aTimeInWholeSecondsMayBeLaterThanAReadInThatSecond() {
+        dock.answer(dock.charge(false), 12);
+        dock.run(800);
+
+        dock.push(0, dock.nowMillis / 1_000 * 1_000);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void aPassedReportFromJustAfterAPushIsNotDroppedInSilence() {
+        long seq = dock.charge(true);
+        dock.answer(seq, 7);
+        dock.run(60_000);
+        dock.state.distrustArm(dock.slot());
+        dock.push(4, dock.nowMillis);
+        dock.run(3_000);
+
+        dock.report(seq + 1, 20, dock.nowMillis);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void aFaultCodeLeavesALaterOutOfServiceItsTime() {
+        dock.push(77, dock.nowMillis - 600_000);
+        dock.push(OUT, dock.nowMillis - 300_000);
+
+        dock.declareFaultCode(77);
+
+        assertThat(dock.evidence()).isEqualTo("out of service");
+        assertThat(dock.push(12, dock.nowMillis - 1_000)).isEqualTo(PUSH_FATE_NEWEST);
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fault code", "capacity", "small move"})
+    void aWaitingPushOutlastsAReadingThatTurnsImpossible(String change) {
+        dock.answer(dock.charge(false), 77);
+        dock.run(60_000);
+        dock.charge(false);
+        dock.push(8, dock.nowMillis);
+
+        switch (change) {
+            case "fault code" -> dock.declareFaultCode(77);
+            case "capacity" -> dock.setCapacity(10);
+            default -> dock.moveToAnotherShard(0.00001, 10);
+        }
+        dock.run(16_000);
+
+        assertThat(dock.reading()).isEqualTo(8);
+        assertThat(dock.evidence()).isEqualTo("8");
+    }
+
+    /** A false storm does this to each sensor of its district. */
+    @Test
+    void aReadingWhoseModelIsClearedIsNotReplacedByAnOlderPush() {
+        dock.answer(dock.charge(false), 10);
+        dock.state.keepOnlyHabits(dock.slot());
+
+        assertThat(dock.push(90, dock.nowMillis - 300_000)).isEqualTo(PUSH_FATE_KNOWN);
+
+        assertThat(dock.reading()).isEqualTo(10);
+    }
+
+    @Test
+    void afterARemovalOnlyTheNewestPushComesBack() {
+        dock.push(12, dock.nowMillis - 2_000);
+        dock.push(0, dock.nowMillis - 1_000);
+        dock.removeAndRegisterAgain();
+
+        dock.push(12, dock.nowMillis - 2_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+
+        dock.push(0, dock.nowMillis - 1_000);
+        assertThat(dock.evidence()).isEqualTo("0");
+        assertThat(dock.reading()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, out of service", "false, unchecked"})
+    void aLateValueFollowsAnOutOfServiceAcrossARestoreOrRecovery(boolean restores, String meanwhile) {
+        dock.push(OUT, dock.nowMillis - 60_000);
+        dock.distrust(restores);
+        dock.push(3, dock.nowMillis - 70_000);
+        assertThat(dock.evidence()).isEqualTo(meanwhile);
+
+        dock.push(12, dock.nowMillis - 50_000);
+
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    @Test
+    void aStepOfTheClockLetsNoOlderPushReplaceARead() {
+        dock.answer(dock.charge(false), 0);
+        dock.stepClockBack(3_000);
+
+        dock.push(12, dock.nowMillis - 600_000);
+        dock.push(13, dock.nowMillis - 500_000);
+
+        assertThat(dock.reading()).isZero();
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600000, 3000", "0, 120000"})
+    void aStepOfTheClockLosesNoPushAfterAnOutOfService(long ageMillis, long stepMillis) {
+        dock.push(OUT, dock.nowMillis - ageMillis);
+        dock.stepClockBack(stepMillis);
+        dock.run(115_000);
+
+        dock.push(12, dock.nowMillis - 100);
+
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    @Test
+    void aStepOfTheClockLosesNoWaitingPush() {
+        dock.charge(false);
+        dock.push(12, dock.nowMillis);
+
+        dock.stepClockBack(3_000);
+
+        assertThat(dock.reading()).isEqualTo(12);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void anOutOfServiceFromBeforeAMoveIsNoEvidence() {
+        dock.moveToAnotherShard(0.5, 0);
+        dock.run(1_000);
+
+        dock.answer(dock.charge(false), OUT, 600_000, dock.nowMillis);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void onlyALaterHistoryReopensAStation() {
+        dock.push(OUT, dock.nowMillis - 1_200_000);
+
+        dock.uploadHistory(8, dock.nowMillis - 1_500_000);
+        assertThat(dock.evidence()).isEqualTo("out of service");
+
+        dock.uploadHistory(9, dock.nowMillis - 100_000);
+        assertThat(dock.evidence()).isEqualTo("9");
+    }
+
+    @Test
+    void aSecondValueForOneTimeIsRefusedThoughItsClockIsAhead() {
+        long takenMillis = dock.nowMillis + 2_000;
+        dock.push(12, takenMillis);
+        dock.run(100);
+
+        assertThat(dock.push(0, takenMillis)).isEqualTo(PUSH_FATE_CONTRADICTS);
+        assertThat(dock.push(12, takenMillis)).isEqualTo(PUSH_FATE_KNOWN);
+    }
+}
