@@ -1024,6 +1024,7 @@ components:
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}
         model: {type: string, contentEncoding: base64}
+        order: {type: string, contentEncoding: base64, description: "Only with the model. A restore needs it to show a push that is still waiting, and to put later readings in order."}
     Estimate:
       type: object
       description: The numbers are null if nothing has been read or imported.

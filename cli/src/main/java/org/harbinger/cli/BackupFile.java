@@ -113,7 +113,8 @@ final class BackupFile {
                     false,
                     one.liabilities(),
                     one.movedAt(),
-                    one.smallMoves());
+                    one.smallMoves(),
+                    null);
         }
 
         List<SensorState> parse() {

@@ -205,7 +205,7 @@ class BackupFilesTest {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
             Liabilities owed = new Liabilities(30, 1, true, 20_000, "f00000000000000d");
             SensorState state =
-                    new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, owed, null, null);
+                    new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, owed, null, null, null);
             BackupFile.write(
                     file,
                     BackupCommand.catalogOf(server.operator),
@@ -295,6 +295,7 @@ class BackupFilesTest {
                             0,
                             null,
                             false,
+                            null,
                             null,
                             null,
                             null))

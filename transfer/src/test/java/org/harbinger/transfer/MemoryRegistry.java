@@ -78,8 +78,8 @@ final class MemoryRegistry implements ClusterRegistry {
         List<SensorState> page = sensors.tailMap(cursor == null ? "" : cursor, false).values().stream()
                 .filter(sensor -> Math.floorMod(sensor.id().hashCode(), Pages.PARTS) == part)
                 .limit(PAGE)
-                .map(sensor ->
-                        new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, null, null, null))
+                .map(sensor -> new SensorState(
+                        sensor, 1, null, 0, false, 0, false, false, 0, null, false, null, null, null, null))
                 .toList();
         return new SensorState.Page(
                 page, page.isEmpty() ? null : page.getLast().sensor().id());

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Bodies {
     private static final List<String> SENSOR_FIELDS = List.of(
             ("id kind gateway lat lon name capacity reads_per_hour paused out_of_service reports device attributes attribute_changes same_sensor"
-                            + " version reading reads_left budget_pending misses stuck answered_out_of_service model_version model model_outdated liabilities moved_at small_moves")
+                            + " version reading reads_left budget_pending misses stuck answered_out_of_service model_version model model_outdated liabilities moved_at small_moves order")
                     .split(" "));
 
     private Bodies() {}

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param liabilities null if it has none
  * @param movedAt when it came to its place or kind from another; null if it never did
  * @param smallMoves null unless its place has changed by under 10 m since
+ * @param order what a restore needs to put later readings in order with its last; null without {@code model}
  */
 public record SensorState(
         @JsonUnwrapped Sensor sensor,
@@ -36,7 +37,8 @@ public record SensorState(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean modelOutdated,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Liabilities liabilities,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant movedAt,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SmallMoves smallMoves) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SmallMoves smallMoves,
+        @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] order) {
 
     /** Where a sensor was before moves that were too small to count, and when it made the last. They add up. */
     public record SmallMoves(double fromLat, double fromLon, Instant lastAt) {}

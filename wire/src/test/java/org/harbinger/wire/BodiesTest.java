@@ -69,7 +69,8 @@ class BodiesTest {
                 true,
                 new Liabilities(30, 1, true, 900),
                 Instant.EPOCH,
-                new SensorState.SmallMoves(51.5, -0.12, Instant.EPOCH));
+                new SensorState.SmallMoves(51.5, -0.12, Instant.EPOCH),
+                null);
         Gateway gateway = new Gateway("g", "127.0.0.1:1", 2.5, true);
 
         assertThat(Json.MAPPER.readValue(Json.lines(List.of(state)), SensorState.class))

@@ -55,6 +55,11 @@ public final class UplinkSchedules {
         this.trusts = trusts;
     }
 
+    /** Whether a schedule can have these. */
+    public static boolean isPossible(long periodMillis, int trust) {
+        return 0 <= periodMillis && periodMillis <= 2 * LONGEST_PERIOD_MILLIS && 0 <= trust && trust <= MOST_TRUST;
+    }
+
     /** Every slot must be set before it is read. */
     public void set(int slot, Schedule schedule) {
         lasts.set(slot, schedule.lastMillis);

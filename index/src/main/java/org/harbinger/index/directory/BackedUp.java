@@ -12,10 +12,12 @@ import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.Point;
+import org.harbinger.index.shard.wire.SavedOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param model empty if it has none
  * @param modelOutdated whether its neighbours had shown a move since its last reading. No backup has that move.
  * @param stay since when it has been at its place and of its kind, and any small moves since
+ * @param order what puts later readings in order with its last; empty in the backups of releases up to 0.3.0
  */
 public record BackedUp(
         Sensor sensor,
@@ -33,7 +36,21 @@ public record BackedUp(
         ByteString model,
         boolean modelOutdated,
         Liabilities liabilities,
-        LocationEpoch stay) {
+        LocationEpoch stay,
+        SavedOrder order) {
+    /** One whose place in the order of readings must be worked out from its reading and its model. */
+    public BackedUp(
+            Sensor sensor,
+            @Nullable Reading reading,
+            int misses,
+            boolean answeredOutOfService,
+            ByteString model,
+            boolean modelOutdated,
+            Liabilities liabilities,
+            LocationEpoch stay) {
+        this(sensor, reading, misses, answeredOutOfService, model, modelOutdated, liabilities, stay, SavedOrders.NONE);
+    }
+
     /** One whose neighbours were calm, and that has no liabilities and has never moved. */
     public BackedUp(
             Sensor sensor, @Nullable Reading reading, int misses, boolean answeredOutOfService, ByteString model) {
@@ -58,7 +75,8 @@ public record BackedUp(
                 one.model(),
                 one.modelOutdated(),
                 one.liabilities(),
-                one.stay());
+                one.stay(),
+                one.order());
     }
 
     /** Throws a {@link org.harbinger.api.Refusal} if its model is damaged. A shard takes a carried model on trust. */
@@ -89,7 +107,8 @@ public record BackedUp(
                 model,
                 modelOutdated,
                 liabilities,
-                stay);
+                stay,
+                order);
     }
 
     /** Whether its model holds for the sensor as that is registered now. */
@@ -149,9 +168,10 @@ public record BackedUp(
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.setPlace(placeOf(sensor));
         if (answeredOutOfService) {
-            // With no bound, the next pushed value could not be shown to be later.
+            // An older backup has no time for it. With no bound, the next pushed value could not be shown to be later.
             carried.getOutOfServiceAtBuilder().setLatestMs(restoredMillis);
         }
+        SavedOrders.restore(order, carried);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), LocationEpochs.sinceMillis(left))));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {

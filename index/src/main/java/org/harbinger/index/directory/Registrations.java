@@ -11,6 +11,7 @@ import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Place;
@@ -87,6 +88,7 @@ final class Registrations {
                 state.getModel(),
                 state.getModelOutdated(),
                 LostLedgers.liabilitiesOf(held),
-                LocationEpochs.stayOf(state));
+                LocationEpochs.stayOf(state),
+                SavedOrders.of(state));
     }
 }

@@ -16,6 +16,7 @@ import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.SavedOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ public interface Registry {
      * @param model empty unless it was asked for
      * @param modelOutdated whether that lacks a move which its neighbours have shown since its last reading
      * @param stay since when it has been at its place and of its kind, and any small moves since
+     * @param order what puts later readings in order with its last
      */
     record Registered(
             Sensor sensor,
@@ -72,7 +74,8 @@ public interface Registry {
             ByteString model,
             boolean modelOutdated,
             Liabilities liabilities,
-            LocationEpoch stay) {}
+            LocationEpoch stay,
+            SavedOrder order) {}
 
     /**
      * How far the charges against an id's budget have got.

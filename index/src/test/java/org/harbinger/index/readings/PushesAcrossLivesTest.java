@@ -1,14 +1,18 @@
 package org.harbinger.index.readings;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.PushedReading;
+import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.shard.SavedOrders;
+import org.harbinger.index.shard.wire.SavedOrder;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,18 +30,7 @@ class PushesAcrossLivesTest {
         cluster.settle();
         PushedReading earlier = PushedReading.of("d", 9, cluster.sim.nowMillis() - 1_000);
         push(PushedReading.outOfService("d", cluster.sim.nowMillis()));
-        List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
-        cluster.runSeconds(60);
-        if (newCluster) {
-            long nowNanos = cluster.sim.nowNanos();
-            cluster = new TestCluster(2, 1);
-            cluster.sim.runFor(Duration.ofNanos(nowNanos - cluster.sim.nowNanos()));
-        }
-        cluster.await(cluster.admin().markRestore(true));
-        cluster.await(cluster.admin().beginRestore(1_000));
-        cluster.await(cluster.admin().restoreSensors(saved));
-        cluster.await(cluster.admin().markRestore(false));
-        cluster.runSeconds(10);
+        backUpAndRestore(newCluster);
         PushedReading later = PushedReading.of("d", 12, cluster.sim.nowMillis() - 1_000);
 
         assertThat(push(earlier).answeredOutOfService()).isTrue();
@@ -81,6 +74,90 @@ class PushesAcrossLivesTest {
         assertThat(push(PushedReading.of("d", 3, cluster.sim.nowMillis() + 4_000))
                         .reading())
                 .isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldTakeALateValueThatFollowsAnOutOfServiceFromBeforeARestore(boolean newCluster) {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        push(PushedReading.outOfService("d", cluster.sim.nowMillis() - 10_000));
+        PushedReading late = PushedReading.of("d", 12, cluster.sim.nowMillis());
+
+        backUpAndRestore(newCluster);
+
+        assertThat(push(late).answeredOutOfService()).isFalse();
+    }
+
+    @Test
+    void shouldKnowARepeatFromAClockThatIsAheadAfterARestore() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading earlier = PushedReading.of("d", 20, cluster.sim.nowMillis() + 3_000);
+        push(earlier);
+        cluster.runSeconds(1);
+        push(PushedReading.of("d", 0, cluster.sim.nowMillis() + 3_000));
+
+        backUpAndRestore(true);
+
+        Registered restored = push(earlier);
+        assertThat(restored.reading().value()).isZero();
+        assertThat(restored.modelOutdated()).isFalse();
+    }
+
+    @Test
+    void shouldRestoreAPushThatWasWaitingForARead() {
+        cluster.await(cluster.registry().put(Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12)));
+        cluster.settle();
+        cluster.demand(dock(51.5));
+        Reading read = cluster.await(cluster.registry().get("d")).reading();
+        cluster.runSeconds(1);
+        // It waits while the read of the same value verifies.
+        PushedReading waiting = PushedReading.of("d", read.value(), cluster.sim.nowMillis());
+        assertThat(push(waiting).reading()).isEqualTo(read);
+
+        backUpAndRestore(true);
+
+        assertThat(cluster.await(cluster.registry().get("d")).reading().takenAtMillis())
+                .isEqualTo(waiting.takenAtMillis());
+    }
+
+    @Test
+    void shouldNotTakeAnOlderPushAfterARemoval() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        PushedReading earlier = PushedReading.of("d", 12, cluster.sim.nowMillis() - 2_000);
+        push(earlier);
+        push(PushedReading.of("d", 0, cluster.sim.nowMillis() - 1_000));
+        cluster.await(cluster.registry().delete("d"));
+        cluster.await(cluster.registry().put(dock(51.5)));
+
+        assertThat(push(earlier).reading()).isNull();
+    }
+
+    @Test
+    void shouldRefuseADamagedOrder() {
+        SavedOrder.Builder unknownSource = SavedOrder.newBuilder();
+        unknownSource.getNewestBuilder().setSource(99);
+
+        for (byte[] damaged : List.of(new byte[] {-1}, unknownSource.build().toByteArray())) {
+            assertThatThrownBy(() -> SavedOrders.parse(damaged)).hasMessageContaining("is damaged");
+        }
+    }
+
+    private void backUpAndRestore(boolean newCluster) {
+        List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
+        cluster.runSeconds(60);
+        if (newCluster) {
+            long nowNanos = cluster.sim.nowNanos();
+            cluster = new TestCluster(2, 1);
+            cluster.sim.runFor(Duration.ofNanos(nowNanos - cluster.sim.nowNanos()));
+        }
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(1_000));
+        cluster.await(cluster.admin().restoreSensors(saved));
+        cluster.await(cluster.admin().markRestore(false));
+        cluster.runSeconds(10);
     }
 
     private Registered push(PushedReading reading) {

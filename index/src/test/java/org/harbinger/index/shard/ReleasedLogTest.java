@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * At an upgrade one replica replays a release's entries, while another starts from the snapshot that the release made of
  * them. Each sample has random commands for a new shard of twelve sensors, and the release's snapshot after them:
- * contacts, arms, reports, changes, moves, removals and lost ledgers. Never change these samples; add one for each new
+ * contacts, arms, reports, changes, moves, removals and lost ledgers, and from 0.3.0 pushes and histories. Never change these samples; add one for each new
  * release with {@link SampleLogs}.
  */
 @Tag("fast")
@@ -40,7 +40,10 @@ class ReleasedLogTest {
         "aa481e6, two-state",
         "a22198db, count",
         "a22198db, continuous",
-        "a22198db, two-state"
+        "a22198db, two-state",
+        "6146ec24, count",
+        "6146ec24, continuous",
+        "6146ec24, two-state"
     })
     void shouldReachTheVeryStateThatTheReleaseDid(String release, String family) throws IOException {
         replay(release, family, (replayed, released) -> {
@@ -112,6 +115,7 @@ class ReleasedLogTest {
     static void apply(ShardState state, Command command) {
         switch (command.getCommandCase()) {
             case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
+            case OBSERVE -> Pushes.apply(state, command.getObserve());
             case DISTRUST -> LostLedgers.distrust(state, command.getDistrust());
             default -> new Registrar(state, 0).apply(command);
         }

@@ -14,7 +14,9 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
 import org.harbinger.api.WireNames;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -29,9 +31,13 @@ import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.Leaver;
+import org.harbinger.index.shard.wire.ModelUpload;
+import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.UploadModels;
 
 /**
  * Writes a release's sample for {@link ReleasedLogTest}: for each family, random commands for a new shard, with every
@@ -78,7 +84,13 @@ final class SampleLogs {
                 command.setDistrust(Distrust.newBuilder()
                         .setSeqFloor(1_000_000L * step)
                         .setKeepsReadings(step == COMMANDS / 2)
-                        .setCautious(true));
+                        .setCautious(true)
+                        .setKeepsMoveDates(true)
+                        .setRestoredAtMs(START_MILLIS + tickMillis));
+            } else if (random.nextInt(4) == 0) {
+                command.setObserve(pushes());
+            } else if (random.nextInt(40) == 0) {
+                command.setUploadModels(history());
             } else if (random.nextInt(12) == 0) {
                 changeRegistry(command);
             } else {
@@ -133,12 +145,47 @@ final class SampleLogs {
                 .setNotesStays(true);
     }
 
+    private Observe.Builder pushes() {
+        long nowMillis = START_MILLIS + tickMillis;
+        long takenMillis = nowMillis - random.nextInt(-3_000, random.nextBoolean() ? 15_000 : 300_000);
+        Push.Builder push = Push.newBuilder()
+                .setId("d" + random.nextInt(SENSORS))
+                .setTakenAtMs(takenMillis)
+                .setAheadMs((int) Math.max(0, takenMillis - nowMillis));
+        return Observe.newBuilder()
+                .setAtMs(nowMillis)
+                .addPushes(random.nextInt(6) == 0 ? push : push.setValue(value()))
+                .addAllDue(Pushes.due(state, nowMillis));
+    }
+
+    private UploadModels.Builder history() {
+        SensorTable one = new SensorTable(1);
+        Forecaster fitter = new Forecaster(kind, one);
+        fitter.add(one.add(Sensor.of("any", kind.name(), "g0", 0, 0), 1));
+        fitter.observe(0, value(), START_MILLIS + tickMillis - random.nextInt(100_000));
+        String id = "d" + random.nextInt(SENSORS);
+        int slot = state.table.slotOf(id);
+        return UploadModels.newBuilder()
+                .setSparesUndated(true)
+                .addRows(ModelUpload.newBuilder()
+                        .setId(id)
+                        .setVersion(slot == SensorTable.NO_SLOT ? 1 : (int) state.modelVersions.get(slot) + 1)
+                        .setModel(ByteString.copyFrom(fitter.exportModel(0))));
+    }
+
+    private int value() {
+        return random.nextInt(kind.family() == Family.TWO_STATE ? 2 : 45);
+    }
+
     private Contacts.Builder contacts() {
-        tickMillis += random.nextInt(30_000);
+        tickMillis += random.nextInt(random.nextInt(4) == 0 ? 30_000 : 1_000);
         long nowMillis = START_MILLIS + tickMillis;
         SensorTable table = state.table;
-        Contacts.Builder entry =
-                Contacts.newBuilder().setTerm(1).setTickMs(tickMillis).setSeenChange(table.change());
+        Contacts.Builder entry = Contacts.newBuilder()
+                .setTerm(1)
+                .setTickMs(tickMillis)
+                .setSeenChange(table.change())
+                .setUndates(random.nextInt(400) == 0);
         String id = "d" + random.nextInt(SENSORS);
         int slot = table.slotOf(id);
         if (slot == SensorTable.NO_SLOT || random.nextInt(30) == 0) {
@@ -154,7 +201,13 @@ final class SampleLogs {
         }
         if (random.nextInt(4) == 0) {
             return entry.addCrossings(Crossing.newBuilder()
-                    .setReport(answer(id, table.seq(slot) + 1).setEnding(Ending.ENDING_STALE_READING))
+                    .setReport(answer(id, table.seq(slot) + random.nextInt(3))
+                            .setAgeMs(random.nextInt(20_000))
+                            .setDoubtMs(random.nextInt(2) * 30_000)
+                            .setEnding(
+                                    random.nextInt(6) == 0
+                                            ? Ending.ENDING_OUT_OF_SERVICE
+                                            : Ending.ENDING_STALE_READING))
                     .setGateway(table.gatewayId(slot))
                     .setCell(table.cell(slot))
                     .setHeardAtMs(nowMillis));
@@ -186,7 +239,7 @@ final class SampleLogs {
                 .setId(id)
                 .setSeq(seq)
                 .setEndingValue(random.nextInt(4) > 0 ? Ending.ENDING_READING_VALUE : random.nextInt(6))
-                .setValue(random.nextInt(kind.family() == Family.TWO_STATE ? 2 : 45))
+                .setValue(value())
                 .setAgeMs(random.nextInt(600_000))
                 .setHeldValue(random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
                 .setPaysForOldArm(true)

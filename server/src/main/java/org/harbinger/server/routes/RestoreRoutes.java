@@ -20,6 +20,7 @@ import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -184,7 +185,8 @@ public final class RestoreRoutes {
                 fields.has("model") ? ByteString.copyFrom(fields.base64("model")) : ByteString.EMPTY,
                 fields.flag("model_outdated", false),
                 fields.has("liabilities") ? liabilities(fields.object("liabilities")) : Liabilities.NONE,
-                stay(fields));
+                stay(fields),
+                fields.has("order") ? SavedOrders.parse(fields.base64("order")) : SavedOrders.NONE);
     }
 
     private static LocationEpoch stay(Fields fields) {

@@ -232,6 +232,7 @@ public final class SensorRoutes {
                 found.stay().getSinceMs() == 0
                         ? null
                         : Instant.ofEpochMilli(found.stay().getSinceMs()),
-                RestoreRoutes.smallMoves(found.stay()));
+                RestoreRoutes.smallMoves(found.stay()),
+                withModel && found.order().hasNewest() ? found.order().toByteArray() : null);
     }
 }

@@ -1,0 +1,81 @@
+package org.harbinger.index.shard;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import org.harbinger.api.Refusal;
+import org.harbinger.core.table.UplinkSchedules;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Interval;
+import org.harbinger.index.shard.wire.Pushed;
+import org.harbinger.index.shard.wire.SavedOrder;
+
+/** Takes a sensor's place in the {@link ReadingOrder}, and whether a push is waiting, through a backup. */
+public final class SavedOrders {
+    public static final SavedOrder NONE = SavedOrder.getDefaultInstance();
+
+    /** Far beyond any date, and safe to add to. */
+    private static final long LATEST_MILLIS = 1L << 52;
+
+    private SavedOrders() {}
+
+    /** It is {@link #NONE} before cluster version 9, so the last release can restore a backup from then. */
+    public static SavedOrder of(Carried carried) {
+        if (!carried.hasNewest()) {
+            return NONE;
+        }
+        SavedOrder.Builder saved = SavedOrder.newBuilder().setNewest(carried.getNewest());
+        if (carried.hasOutOfServiceAt()) {
+            saved.setOutOfServiceAt(carried.getOutOfServiceAt());
+        }
+        if (carried.hasPushed()) {
+            saved.setPushed(carried.getPushed().toBuilder().clearNumbers().clearReport());
+        }
+        return saved.build();
+    }
+
+    /** Throws a {@link Refusal} if the bytes are damaged. A shard takes what a sensor carries on trust. */
+    public static SavedOrder parse(byte[] bytes) {
+        SavedOrder saved;
+        try {
+            saved = SavedOrder.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException damaged) {
+            throw Refusal.invalid("order", "is damaged");
+        }
+        Pushed pushed = saved.getPushed();
+        Refusal.require(
+                saved.hasNewest()
+                        && Integer.compareUnsigned(saved.getNewest().getSource(), Observation.Source.values().length)
+                                < 0
+                        && isSound(saved.getNewest().getWhen())
+                        && isSound(saved.getOutOfServiceAt())
+                        && isDate(pushed.getLastMs())
+                        && UplinkSchedules.isPossible(pushed.getPeriodMs(), pushed.getTrust()),
+                "order",
+                "is damaged");
+        return saved;
+    }
+
+    /** Replaces the order that a tombstone left, since the readings are the backup's too. */
+    public static void restore(SavedOrder saved, Carried.Builder carried) {
+        carried.clearNewest();
+        if (saved.hasNewest()) {
+            carried.setNewest(saved.getNewest());
+        }
+        if (saved.hasOutOfServiceAt() && carried.getAnsweredOut()) {
+            carried.setOutOfServiceAt(saved.getOutOfServiceAt());
+        }
+        if (saved.hasPushed() || carried.hasPushed()) {
+            carried.setPushed(saved.getPushed().toBuilder()
+                    .clearReport()
+                    .setNumbers(carried.getPushed().getNumbers()));
+        }
+    }
+
+    private static boolean isSound(Interval interval) {
+        return !interval.hasEarliestMs()
+                || (isDate(interval.getEarliestMs()) && interval.getEarliestMs() <= interval.getLatestMs());
+    }
+
+    private static boolean isDate(long millis) {
+        return -LATEST_MILLIS < millis && millis < LATEST_MILLIS;
+    }
+}
