@@ -8,13 +8,46 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.harbinger.cluster.wire.Fork;
+import org.harbinger.cluster.wire.History;
 
 /**
- * Whose frames this server takes: those of its own cluster, from a folder that no recovery has written off, and from the
- * one {@link Holder} of each name. The servers settle that among themselves, so it works while the metadata waits. The metadata
- * only spreads it. Thread-safe.
+ * Whose frames this server takes: those of its own cluster and history, from a folder that no recovery has written off, and
+ * from the one {@link Holder} of each name. The servers settle that among themselves, so it works while the metadata waits. The
+ * metadata only spreads it. Thread-safe.
  */
 public interface Roster {
+    /** What this server's own metadata says. Any thread may ask, and some questions come with every frame. */
+    interface Knowledge {
+        /** Whether this folder takes its server for the only voter on the metadata. */
+        boolean votesAlone();
+
+        boolean listsOtherServers();
+
+        /** Whether the metadata has a leader. */
+        boolean serves();
+
+        boolean hasRemoved(String server);
+
+        /** Whether a recovery rested on a token that had been replaced, or on folders that no longer belonged to the cluster. */
+        boolean isVoid(Fork recovery);
+
+        /** Hears that this server has stopped because of a rival, just before its replicas go back behind their gates. */
+        void noteRival();
+    }
+
+    /**
+     * The servers that have just been heard, and take no part.
+     *
+     * @param empty those on an empty folder, which has joined no cluster yet
+     * @param rivals those with another history of this cluster
+     * @param mayJoin whether the empty ones may join through this server. One that would lead again unasked lets none, since
+     *     it would do the same on a copy of its folder from before they came.
+     */
+    record Outsiders(Set<String> empty, Set<String> rivals, boolean mayJoin) {
+        public static final Outsiders NONE = new Outsiders(Set.of(), Set.of(), true);
+    }
+
     /** This process, with the tenure that it has reached. */
     Holder self();
 
@@ -24,11 +57,19 @@ public interface Roster {
     /** The last forced recovery that this folder's contents are part of. */
     long epoch();
 
+    /** The history that this folder's contents are part of. */
+    History history();
+
     /** The other servers that this one's command line names. */
     List<String> seeds();
 
-    /** The servers that have just been heard to run on an empty folder, which has joined no cluster yet. */
-    Set<String> serversWithoutCluster();
+    Outsiders outsiders();
+
+    /** While this folder belongs to no cluster: the servers that have just been heard, and do belong to one. */
+    Set<String> callers();
+
+    /** Call it once the stored replicas are loaded. Until then this server takes frames only of its very own history. */
+    void judgeBy(Knowledge knowledge);
 
     /** Ties this folder to a cluster. Completes once that is on the disk. */
     CompletableFuture<Void> belongTo(long clusterId);
@@ -44,7 +85,7 @@ public interface Roster {
      *
      * @param writtenOff the epoch that last wrote each server off
      */
-    void follow(long epoch, Map<String, Long> writtenOff);
+    void follow(History history, long epoch, Map<String, Long> writtenOff);
 
     /** Calls on the seeds and one other server, and asks them where the {@code wanted} servers are. */
     void seek(Map<String, String> seeds, Collection<String> wanted);

@@ -1,6 +1,7 @@
 package org.harbinger.cluster;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,4 +28,12 @@ public interface Witnesses {
      *     be read or has no such group, or with a {@link Doubt}.
      */
     CompletableFuture<List<String>> of(long groupId);
+
+    /**
+     * Why a replica must not go on if it turns out to be its group's only voter, whatever the witnesses say. No other server had
+     * to take part in what such a replica did next, so none can show that it is no old copy.
+     */
+    default Optional<String> doubtOfLoneVoter(long groupId) {
+        return Optional.empty();
+    }
 }

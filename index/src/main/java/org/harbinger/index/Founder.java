@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
@@ -14,6 +16,7 @@ import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.metadata.Entries;
+import org.harbinger.index.metadata.Forks;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
 import org.harbinger.index.metadata.Topology;
@@ -69,6 +72,9 @@ final class Founder {
                         throw RetryDeadline.notYet(
                                 "this server has been called by a cluster, whose metadata it awaits");
                     }
+                    if (roster.clusterId() == 0 && !roster.callers().isEmpty()) {
+                        throw calledByAnother();
+                    }
                     List<Entry> entries = firstEntries(id, founding, replies);
                     List<String> members = draft(entries).membersOf(Topology.METADATA_GROUP);
                     proposedId = id;
@@ -87,6 +93,14 @@ final class Founder {
         return proposedId != 0 && proposedId == metadata.topology().clusterId();
     }
 
+    /** A server with seeds may yet join the caller's cluster through one of them. */
+    private RuntimeException calledByAnother() {
+        String why = "this server has been called by " + String.join(", ", roster.callers())
+                + ", of a cluster that exists; to join that one, start this server with one of them as --seed, and to"
+                + " create another, stop them first";
+        return founders.size() == 1 ? new Refusal(Refusal.Code.CONFLICT, why) : RetryDeadline.notYet(why);
+    }
+
     private CompletableFuture<WatchReply> consult(String founder) {
         return watch.consult(founder).exceptionally(_ -> {
             throw RetryDeadline.notYet("the seed " + founder + " has not said whether it belongs to a cluster");
@@ -101,12 +115,13 @@ final class Founder {
                 | Long.MIN_VALUE;
     }
 
-    private static List<Entry> firstEntries(long id, Founding founding, List<WatchReply> founders) {
+    private List<Entry> firstEntries(long id, Founding founding, List<WatchReply> founders) {
         List<Entry> entries = new ArrayList<>();
         ClusterEntry.Builder cluster = Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
                 .setId(id)
                 .setOperatorTokenHash(founding.operatorTokenHash());
-        entries.add(Entries.of(cluster));
+        boolean hasFork = founders.size() > 1 && versions.spoken().newest() >= ClusterVersion.SAFER_RULES.number();
+        entries.add(Entries.of(hasFork ? Forks.withSecondVoter(cluster.build(), id) : cluster));
         founders.forEach(reply -> entries.add(Entries.of(Entries.server(reply.getServer()))));
         PlacementDraft layout = new PlacementDraft(draft(entries), Map.of(), _ -> true);
         layout.add(GroupEntry.newBuilder().setCreated(true));

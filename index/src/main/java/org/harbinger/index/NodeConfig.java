@@ -4,6 +4,8 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import org.harbinger.api.Names;
+import org.harbinger.index.metadata.GenerationMark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one index server starts. It is the same for a first start, a restart and a start on a wiped disk.
@@ -13,8 +15,19 @@ import org.harbinger.api.Names;
  * @param zone what it may fail together with; may be empty
  * @param url where apps reach it, for {@code status}; may be empty
  * @param seeds the addresses of a few servers of the cluster, by name; may include this one
+ * @param mark null if it has no place outside its data folder
  */
-public record NodeConfig(String name, String address, String zone, String url, Map<String, String> seeds) {
+public record NodeConfig(
+        String name,
+        String address,
+        String zone,
+        String url,
+        Map<String, String> seeds,
+        @Nullable GenerationMark mark) {
+    public NodeConfig(String name, String address, String zone, String url, Map<String, String> seeds) {
+        this(name, address, zone, url, seeds, null);
+    }
+
     public NodeConfig {
         Names.requireId("name", name);
         Names.requireText("zone", zone);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
@@ -29,6 +31,7 @@ import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.GenerationMark;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
@@ -63,6 +66,9 @@ public final class TestCluster {
     private final Map<String, Host> hosts = new HashMap<>();
     private final Map<String, IndexNode> nodes = new HashMap<>();
     private final Map<String, String> seeds = new TreeMap<>();
+
+    /** What each server keeps beside its credentials. */
+    public final Map<String, ClusterGeneration> marks = new HashMap<>();
 
     public record Transmission(long nanos, long seq) {}
 
@@ -129,7 +135,7 @@ public final class TestCluster {
                 name,
                 IndexNode.start(
                         host,
-                        new NodeConfig(name, name + ":1", "", "http://" + name, addresses),
+                        new NodeConfig(name, name + ":1", "", "http://" + name, addresses, markOf(name)),
                         usual -> new ClusterConfig(
                                 usual.clusterId(),
                                 name,
@@ -137,6 +143,30 @@ public final class TestCluster {
                                 16 << 10,
                                 64 << 10,
                                 usual.copyBytesPerSecond())));
+    }
+
+    private GenerationMark markOf(String name) {
+        return new GenerationMark() {
+            @Override
+            public ClusterGeneration read() {
+                return marks.get(name);
+            }
+
+            @Override
+            public void write(ClusterGeneration reached) {
+                marks.put(name, reached);
+            }
+        };
+    }
+
+    /** Readies a cluster of one for more servers, as the manual says. From then on, the first three are everybody's seeds. */
+    public void letGrow() {
+        List.of("s1", "s2").forEach(seed -> seeds.put(seed, seed + ":1"));
+        runSeconds(1);
+        machine("s0").crash();
+        start("s0");
+        runSeconds(4);
+        MetadataWaits.goOn(this);
     }
 
     public Machine machine(String name) {
@@ -208,6 +238,16 @@ public final class TestCluster {
 
     public Answer search(String server, Query query) {
         return await(startSearch(server, query));
+    }
+
+    /** The ids in a complete answer. A server that is setting its folder aside refuses for a moment, and so has none either. */
+    public Optional<List<String>> completeIds(String server) {
+        CompletableFuture<Answer> answer = startSearch(server, everything());
+        if (await(answer.handle((_, failure) -> failure != null))) {
+            assertThat(refusal(answer).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
+            return Optional.empty();
+        }
+        return Optional.of(answer.join()).filter(Answer::complete).map(TestCluster::ids);
     }
 
     public Clock clock(String server) {

@@ -17,8 +17,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
-import org.harbinger.api.ClusterGeneration;
-import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
@@ -49,10 +47,6 @@ public final class Traffic {
         public Optional<Sensor> restorable = Optional.empty();
 
         private final Set<Optional<Sensor>> earlier = new HashSet<>();
-        /** What was allowed when servers were last lost, or has been since. */
-        private final Set<Optional<Sensor>> sinceLoss = new HashSet<>();
-
-        private long seqAtLoss;
         private long busyUntilNanos;
         private boolean lastWriteMayAdd;
         private int widenings;
@@ -66,7 +60,6 @@ public final class Traffic {
         public void allow(Optional<Sensor> state) {
             allowed.add(state);
             earlier.add(state);
-            sinceLoss.add(state);
             widenings++;
         }
 
@@ -91,11 +84,6 @@ public final class Traffic {
 
     /** Whether writes only change sensors that exist, so that a backup goes on holding every id. */
     public boolean keepsIds;
-
-    /** Servers that were lost and have booted again, and so may serve as the old cluster. */
-    public final Set<String> returned = new HashSet<>();
-
-    private final GenerationFence fence = new GenerationFence();
 
     private final TestCluster cluster;
     private final Random random;
@@ -169,15 +157,6 @@ public final class Traffic {
                 .doesNotHaveDuplicates());
     }
 
-    /** Keeps what the servers that have just been lost must still show if they go on as the old cluster. */
-    public void noteLoss() {
-        returned.clear();
-        for (Known one : known) {
-            one.sinceLoss.retainAll(one.allowed);
-            one.seqAtLoss = one.seq;
-        }
-    }
-
     public void watchForAdditions() {
         mayHaveAdded =
                 known.stream().anyMatch(one -> one.lastWriteMayAdd && cluster.sim.nowNanos() < one.busyUntilNanos);
@@ -226,18 +205,11 @@ public final class Traffic {
     private void search(Query query, @Nullable Predicate<Sensor> inScope) {
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
         String server = anyServer();
-        ClusterGeneration generation = cluster.node(server).topology().generation();
-        List<Expected> current = known.stream()
+        List<Expected> expected = known.stream()
                 .map(one -> new Expected(Set.copyOf(one.allowed), one.seq))
                 .toList();
         cluster.startSearch(server, query).thenAccept(answer -> {
-            boolean isCurrent = counts(server, generation);
-            List<Expected> expected = isCurrent
-                    ? current
-                    : known.stream()
-                            .map(one -> new Expected(one.sinceLoss, one.seqAtLoss))
-                            .toList();
-            checkNumbers(answer.rows(), expected, isCurrent);
+            checkNumbers(answer.rows(), expected);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
                     checkListing(
@@ -247,18 +219,13 @@ public final class Traffic {
         });
     }
 
-    /** As in our clients, only its generation tells the old cluster's reply. Every reply of any other server counts. */
-    private boolean counts(String server, ClusterGeneration generation) {
-        return fence.admits(generation) || !returned.contains(server);
-    }
-
-    private void checkNumbers(Rows rows, List<Expected> expected, boolean isCurrent) {
+    private void checkNumbers(Rows rows, List<Expected> expected) {
         for (int row = 0; row < rows.size(); row++) {
             int n = Integer.parseInt(rows.id(row).substring(1));
             long least = expected.get(n).leastSeq();
             if (rows.hasReading(row) && rows.seq(row) < least) {
                 fault("d" + n + " has seq " + rows.seq(row) + " after " + least);
-            } else if (rows.hasReading(row) && isCurrent) {
+            } else if (rows.hasReading(row)) {
                 known.get(n).seq = Math.max(known.get(n).seq, rows.seq(row));
             }
         }
@@ -293,19 +260,11 @@ public final class Traffic {
         }
         String server = anyServer();
         IndexNode node = cluster.node(server);
-        ClusterGeneration generation = node.topology().generation();
         CompletableFuture<Void> saved = next.isEmpty()
                 ? node.registry().delete(one.id).thenAccept(_ -> {})
-                : node.registry().put(next.get()).thenAccept(done -> {
-                    if (counts(server, generation)) {
-                        noteVersion(one, done.version());
-                    }
-                });
+                : node.registry().put(next.get()).thenAccept(done -> noteVersion(one, done.version()));
         Optional<Sensor> restorable = one.restorable;
         saved.thenRun(() -> {
-            if (!counts(server, generation)) {
-                return;
-            }
             one.busyUntilNanos = 0;
             Predicate<Optional<Sensor>> isOver = state -> !state.equals(next)
                     && !(next.isEmpty() && (state.equals(restorable) || state.equals(one.restorable)));

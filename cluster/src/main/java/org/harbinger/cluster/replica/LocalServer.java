@@ -1,5 +1,6 @@
 package org.harbinger.cluster.replica;
 
+import java.util.function.Supplier;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Rpc;
@@ -20,7 +21,11 @@ record LocalServer(
         SnapshotFiles files,
         SnapshotCopier copier,
         StateMachine.Factory machines,
-        Witnesses witnesses) {
+        Supplier<Witnesses> witnessSource) {
+    Witnesses witnesses() {
+        return witnessSource.get();
+    }
+
     String name() {
         return config.server();
     }

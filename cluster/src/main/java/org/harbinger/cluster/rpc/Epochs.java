@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import org.harbinger.cluster.store.ServerIdentity;
+import org.harbinger.cluster.wire.History;
 import org.harbinger.runtime.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,26 +74,29 @@ final class Epochs {
     private synchronized void begin(long epoch) {
         if (!settingAside && epoch > identity.epoch()) {
             LOG.warn("A forced recovery has written {} off, so it joins again as an empty server", self);
-            setAsideFor(epoch);
+            setAsideFor(epoch, identity.history());
         }
     }
 
-    synchronized void setAsideFor(long epoch) {
+    /** Begins to empty the folder, which then belongs to {@code history} at {@code epoch}. */
+    synchronized void setAsideFor(long epoch, History history) {
         if (!settingAside) {
             settingAside = true;
-            loop.execute(() -> trySettingAside(epoch));
+            loop.execute(() -> trySettingAside(epoch, history));
         }
     }
 
-    private void trySettingAside(long epoch) {
-        setAside.apply(epoch).thenCompose(_ -> identity.rejoinAt(epoch)).whenComplete((_, failure) -> {
-            if (failure == null) {
-                known = NOTHING;
-                settingAside = false;
-            } else {
-                LOG.warn("The data cannot be set aside yet: {}", failure.toString());
-                loop.schedule(RETRY_NANOS, () -> trySettingAside(epoch));
-            }
-        });
+    private void trySettingAside(long epoch, History history) {
+        setAside.apply(epoch)
+                .thenCompose(_ -> identity.rejoinAt(epoch, history))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        known = NOTHING;
+                        settingAside = false;
+                    } else {
+                        LOG.warn("The data cannot be set aside yet: {}", failure.toString());
+                        loop.schedule(RETRY_NANOS, () -> trySettingAside(epoch, history));
+                    }
+                });
     }
 }

@@ -224,7 +224,7 @@ public final class NetworkRpc implements Rpc {
 
     @Override
     public void forgetAddress(String server) {
-        door.noteRemoval(server);
+        identity.forget(server);
     }
 
     /** The caller's own loop if it is on one, since a timer there wakes no other thread. */

@@ -18,10 +18,12 @@ import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Frame;
+import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.Notice;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Peer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,11 +57,13 @@ public final class PeerAuthenticator implements Roster {
     private final Dialler dialler;
     private final OwnName own;
     private final Epochs epochs;
+    private final Rivals rivals;
+    private final Histories histories;
     private final Contests contests;
     private final VersionNegotiation versions;
     private final Set<String> reportedStrangers = ConcurrentHashMap.newKeySet();
-    private final Set<String> removed = ConcurrentHashMap.newKeySet();
     private final AtomicInteger turn;
+    private volatile @Nullable Knowledge knowledge;
     private volatile Function<String, Duration> patience = _ -> Duration.ofSeconds(30);
     private volatile Supplier<CompletableFuture<Void>> forget = CompletableFuture::allOf;
 
@@ -84,10 +88,13 @@ public final class PeerAuthenticator implements Roster {
                 identity,
                 name,
                 epoch -> folder.setAside(epoch).thenCompose(_ -> forget.get()));
+        this.rivals = new Rivals(clock, folder::restartReplicas);
+        this.histories = new Histories(identity, name, epochs, rivals);
         this.contests = new Contests(clock);
         this.versions = new VersionNegotiation(identity, config.versions());
         this.turn = new AtomicInteger(Long.hashCode(identity.folder()));
         host.loops().getFirst().repeat(ASK_PERIOD_NANOS, () -> {
+            rivals.toAskAgain().forEach((server, at) -> greet(server, at, List.of()));
             if (own.isWaiting()) {
                 own.informers().forEach((server, at) -> greet(server, at, List.of()));
                 greetNext(List.of());
@@ -97,7 +104,7 @@ public final class PeerAuthenticator implements Roster {
 
     /** Whether this process may exchange anything but notices. */
     boolean isOpen() {
-        return !own.isWaiting() && !epochs.isSettingAside();
+        return !own.isWaiting() && !epochs.isSettingAside() && !rivals.haveStoppedThisServer();
     }
 
     Versions versions() {
@@ -106,7 +113,8 @@ public final class PeerAuthenticator implements Roster {
 
     Frame.Builder sign(String to) {
         Holder self = own.self();
-        return versions.sign(Frame.newBuilder()
+        Knowledge known = knowledge;
+        return versions.sign(histories.sign(Frame.newBuilder()
                 .setCluster(mark.value())
                 .setClusterId(identity.cluster())
                 .setEpoch(identity.epoch())
@@ -115,7 +123,14 @@ public final class PeerAuthenticator implements Roster {
                 .setFromFolder(self.folder())
                 .setFromTenure(self.tenure())
                 .setTo(to)
-                .setToWrittenOff(epochs.writtenOffAt(to)));
+                .setToWrittenOff(epochs.writtenOffAt(to))
+                .setVotesAlone(known == null || known.votesAlone())
+                .setTakesNoNewcomers(!takesNewcomers())));
+    }
+
+    private boolean takesNewcomers() {
+        Knowledge known = knowledge;
+        return !seeds.names().isEmpty() || (known != null && known.listsOtherServers());
     }
 
     /** Whether the frame is for this server, and from one that negotiates versions. */
@@ -146,16 +161,8 @@ public final class PeerAuthenticator implements Roster {
     }
 
     private synchronized void join(Frame frame) {
-        if (identity.cluster() != 0) {
-            return;
-        }
-        if (seeds.allowJoining(frame.getFrom(), noticeIn(frame).getRemovedList())) {
+        if (identity.cluster() == 0 && seeds.allowJoining(frame)) {
             identity.setCluster(frame.getClusterId());
-            return;
-        }
-        List<String> silentSeeds = seeds.toAskAbout(frame.getFrom());
-        if (!silentSeeds.isEmpty()) {
-            greet(frame.getFrom(), frame.getFromAddress(), silentSeeds);
         }
     }
 
@@ -167,10 +174,11 @@ public final class PeerAuthenticator implements Roster {
         Notice notice = noticeIn(frame);
         boolean mayAnswer = !isNotice || notice.getWantsAnswer();
         // A notice has the same form in every version, and tells its sender's.
-        if (!epochs.admits(sender.server(), frame.getEpoch()) || !(versions.admits(frame) || isNotice)) {
+        if (!sharesHistory(sender, frame, notice)
+                || !epochs.admits(sender.server(), frame.getEpoch())
+                || !(versions.admits(frame) || isNotice)) {
             if (mayAnswer) {
-                peer.send(notice(sender.server(), Notice.newBuilder().addAllRemoved(removedAmong(notice)))
-                        .toByteArray());
+                peer.send(notice(sender.server(), Notice.newBuilder()).toByteArray());
             }
             return false;
         }
@@ -196,23 +204,19 @@ public final class PeerAuthenticator implements Roster {
                     .map(identity::holderOf)
                     .filter(Objects::nonNull)
                     .forEach(found -> answer.addFound(ServerIdentity.entry(found)));
-            peer.send(notice(sender.server(), answer.addAllRemoved(removedAmong(notice)))
-                    .toByteArray());
+            peer.send(notice(sender.server(), answer).toByteArray());
         }
         return holds && !isNotice && isOpen();
     }
 
-    /** A name that has been heard since its removal may be in use again. */
-    private List<String> removedAmong(Notice question) {
-        return question.getWantedList().stream()
-                .filter(server -> removed.contains(server) && identity.holderOf(server) == null)
-                .toList();
-    }
-
-    /** The operator has removed a server from the cluster. */
-    void noteRemoval(String server) {
-        removed.add(server);
-        identity.forget(server);
+    private boolean sharesHistory(Holder sender, Frame frame, Notice notice) {
+        if (histories.isOwn(frame)) {
+            return true;
+        }
+        Knowledge known = knowledge;
+        Holder holder = identity.holderOf(sender.server());
+        boolean holdsName = holder == null || sender.is(holder) || !holder.outranks(sender);
+        return known != null && histories.admits(frame, notice, holdsName, known);
     }
 
     /** Calls the holder's address, and gives what to tell the challenger. At that very address, the call says it all. */
@@ -276,8 +280,23 @@ public final class PeerAuthenticator implements Roster {
     }
 
     @Override
-    public Set<String> serversWithoutCluster() {
-        return seeds.withoutCluster();
+    public Outsiders outsiders() {
+        return new Outsiders(seeds.withoutCluster(), rivals.names(), takesNewcomers());
+    }
+
+    @Override
+    public Set<String> callers() {
+        return seeds.withCluster();
+    }
+
+    @Override
+    public void judgeBy(Knowledge known) {
+        knowledge = known;
+    }
+
+    @Override
+    public History history() {
+        return identity.history();
     }
 
     @Override
@@ -307,7 +326,8 @@ public final class PeerAuthenticator implements Roster {
     }
 
     @Override
-    public void follow(long epoch, Map<String, Long> writtenOff) {
+    public void follow(History history, long epoch, Map<String, Long> writtenOff) {
+        histories.follow(history);
         epochs.follow(epoch, writtenOff);
     }
 
@@ -324,7 +344,7 @@ public final class PeerAuthenticator implements Roster {
 
     @Override
     public void setAside() {
-        epochs.setAsideFor(identity.epoch());
+        epochs.setAsideFor(identity.epoch(), identity.history());
     }
 
     @Override
@@ -348,6 +368,8 @@ public final class PeerAuthenticator implements Roster {
     }
 
     private Frame notice(String to, Notice.Builder notice) {
+        Knowledge known = knowledge;
+        notice.setDisputes(rivals.isDisputed(to)).setServes(known != null && known.serves());
         return sign(to).setKind(Frame.Kind.NOTICE)
                 .setPayload(notice.build().toByteString())
                 .build();

@@ -1,81 +1,107 @@
 package org.harbinger.cluster.rpc;
 
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.harbinger.cluster.wire.Frame;
 import org.harbinger.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which cluster an empty folder may join. An earlier cluster with the same credentials calls on it just as its own does, so
- * only its seeds can tell. A silent seed may belong to another cluster than the caller's. But if the operator has removed that
- * seed from the caller's cluster, then the command line was written for that cluster, and is only out of date. Thread-safe.
+ * Which cluster an empty folder may join. An earlier cluster with the same credentials calls on it just as its own does, and can
+ * say all that its own can. So it joins only through a seed. If its seeds are of several clusters, it goes with the most. Thread-safe.
  */
 final class Seeds {
     private static final Logger LOG = LoggerFactory.getLogger(Seeds.class);
-    /** A server without a cluster asks each seed once a second. */
-    private static final long FRESH_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long NO_CLUSTER = 0;
 
-    private static final long QUESTION_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A server without a cluster asks each seed once a second. */
+    private static final Duration MEMORY = Duration.ofSeconds(3);
+
+    /** How long the other seeds get to answer after the first. */
+    private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
     private final Clock clock;
     private final List<String> names;
-    /** When each server, seed or not, was last heard to belong to no cluster. */
-    private final Map<String, Long> emptyNanos = new HashMap<>();
+    private final long startNanos;
+    /** Of any server while this one has no cluster, and afterwards of those that have none. */
+    private final LatelyHeard<Long> clusters;
 
-    private long nextQuestionNanos;
+    private boolean invited;
+    private long invitedNanos;
     private boolean warned;
 
     Seeds(Clock clock, List<String> names) {
         this.clock = clock;
         this.names = names;
-        this.nextQuestionNanos = clock.monotonicNanos() + FRESH_NANOS;
+        this.startNanos = clock.monotonicNanos();
+        this.clusters = new LatelyHeard<>(clock, MEMORY);
     }
 
     List<String> names() {
         return names;
     }
 
-    synchronized void heardWithoutCluster(String server) {
-        emptyNanos.put(server, clock.monotonicNanos());
+    void heardWithoutCluster(String server) {
+        clusters.note(server, NO_CLUSTER);
     }
 
     /** The servers that have just been heard to belong to no cluster. */
-    synchronized Set<String> withoutCluster() {
-        long nowNanos = clock.monotonicNanos();
-        emptyNanos.values().removeIf(heardNanos -> nowNanos - heardNanos > FRESH_NANOS);
-        return Set.copyOf(emptyNanos.keySet());
+    Set<String> withoutCluster() {
+        return heardWith(cluster -> cluster == NO_CLUSTER);
     }
 
-    /** Whether to join the cluster of {@code caller}: it is a seed, or every seed has no cluster or was {@code removed} from that one. */
-    boolean allowJoining(String caller, List<String> removed) {
-        return names.contains(caller) || removed.containsAll(silent());
+    Set<String> withCluster() {
+        return heardWith(cluster -> cluster != NO_CLUSTER);
     }
 
-    /** The seeds to ask a caller about, once they have had time to answer for themselves. None if one has just been asked. */
-    synchronized List<String> toAskAbout(String caller) {
-        long nowNanos = clock.monotonicNanos();
-        if (nowNanos - nextQuestionNanos < 0) {
-            return List.of();
+    /** Whether to join the cluster of this frame. */
+    synchronized boolean allowJoining(Frame frame) {
+        String caller = frame.getFrom();
+        clusters.note(caller, frame.getClusterId());
+        if (!names.contains(caller)) {
+            warn(caller
+                    + " has called, but is not among its seeds, and so may be of another cluster. Start one of its seeds"
+                    + " that has its data, or start this server again with a running one as --seed.");
+            return false;
         }
-        nextQuestionNanos = nowNanos + QUESTION_GAP_NANOS;
-        if (!warned) {
+        if (frame.getTakesNoNewcomers()) {
+            warn(caller
+                    + " is its cluster's only server, and lets no other join until it is started with one as --seed.");
+            return false;
+        }
+        if (!invited) {
+            invited = true;
+            invitedNanos = clock.monotonicNanos();
+        }
+        Map<String, Long> heard = clusters.byServer();
+        heard.keySet().retainAll(names);
+        int votes = Collections.frequency(heard.values(), frame.getClusterId());
+        int silent = clock.monotonicNanos() - invitedNanos < PATIENCE_NANOS ? names.size() - heard.size() : 0;
+        long against = heard.values().stream()
+                .filter(cluster -> cluster != NO_CLUSTER && cluster != frame.getClusterId())
+                .count();
+        if (votes <= against) {
+            warn("Its seeds " + heard.keySet()
+                    + " are of different clusters. Start it again with only the right ones as --seed.");
+        }
+        return votes > against + silent;
+    }
+
+    private void warn(String why) {
+        if (!warned && clock.monotonicNanos() - startNanos > MEMORY.toNanos()) {
             warned = true;
-            LOG.warn(
-                    "This server's data folder is empty, and its seeds {} do not answer. {} has called, but may be of another"
-                            + " cluster. Unless that cluster has removed those seeds, start one of them, or start this server"
-                            + " again with a running one as --seed.",
-                    silent(),
-                    caller);
+            LOG.warn("This server's data folder is empty, and it has joined no cluster. {}", why);
         }
-        return silent();
     }
 
-    private List<String> silent() {
-        Set<String> empty = withoutCluster();
-        return names.stream().filter(seed -> !empty.contains(seed)).toList();
+    private Set<String> heardWith(Predicate<Long> test) {
+        Map<String, Long> heard = clusters.byServer();
+        heard.values().removeIf(test.negate());
+        return heard.keySet();
     }
 }

@@ -14,6 +14,7 @@ import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Versions;
+import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.ServerAddress;
 import org.harbinger.cluster.wire.ServerFile;
 import org.harbinger.runtime.AppendFile;
@@ -44,6 +45,7 @@ public final class ServerIdentity {
     private volatile long cluster;
     private volatile long epoch;
     private volatile long rejoinedEpoch;
+    private volatile History history;
     private volatile boolean epochIsKnown;
     private volatile int savedVersion;
     private int version;
@@ -62,6 +64,7 @@ public final class ServerIdentity {
         this.cluster = stored.getCluster();
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
+        this.history = stored.getHistory();
         this.epochIsKnown = found != null;
         this.version = versionOf(found);
         this.savedVersion = version;
@@ -153,6 +156,11 @@ public final class ServerIdentity {
         return rejoinedEpoch;
     }
 
+    /** The history that this folder's contents are part of. */
+    public History history() {
+        return history;
+    }
+
     /** The cluster version that is on the disk. The folder holds nothing of a later one. */
     public int savedVersion() {
         return savedVersion;
@@ -203,6 +211,13 @@ public final class ServerIdentity {
         return saved;
     }
 
+    public synchronized void setHistory(History reached) {
+        if (!reached.equals(history)) {
+            history = reached;
+            change();
+        }
+    }
+
     public synchronized void raiseEpoch(long reached) {
         epochIsKnown = true;
         if (reached > epoch) {
@@ -219,12 +234,15 @@ public final class ServerIdentity {
         return saved;
     }
 
-    /** Notes that the folder now holds nothing from before a recovery, which may have given up an upgrade too. */
-    public synchronized CompletableFuture<Void> rejoinAt(long recovery) {
+    /** Notes that the folder now holds nothing from before a recovery, which may have given up an upgrade or a later epoch too. */
+    public synchronized CompletableFuture<Void> rejoinAt(long recovery, History joined) {
         version = Versions.UNKNOWN;
         savedVersion = Versions.UNKNOWN;
         rejoinedEpoch = recovery;
-        raiseEpoch(recovery);
+        epoch = recovery;
+        epochIsKnown = true;
+        history = joined;
+        change();
         return saved;
     }
 
@@ -274,6 +292,9 @@ public final class ServerIdentity {
                 .setVersion(version)
                 .setEpoch(epoch)
                 .setRejoinedEpoch(rejoinedEpoch);
+        if (history.getForksCount() > 0) {
+            content.setHistory(history);
+        }
         new TreeMap<>(holders).values().forEach(holder -> content.addAddresses(entry(holder)));
         try (AppendFile file = host.disk().append(DRAFT)) {
             file.truncate(0);

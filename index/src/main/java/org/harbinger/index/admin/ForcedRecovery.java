@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.index.calls.Futures;
@@ -264,10 +265,14 @@ final class ForcedRecovery {
         if (group == null || !isMetadata(group)) {
             return enter(outset, found.stuck()).thenCompose(_ -> replaceToken()).thenApply(_ -> found);
         }
+        List<Holder> sources = found.last().holders(group).stream()
+                .map(name -> metadata.topology().requireServer(name).holder())
+                .toList();
+        ByteString history = watch.historyWithRecovery(host.newRandom().nextLong(), lost, sources);
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
                 .setRecovered(metadata.topology().since(0))
-                .setOutset(outset)
+                .setOutset(outset.toBuilder().setHistory(history))
                 .build();
         List<String> answering = metadata.topology().serverNames().stream()
                 .filter(found.last()::answers)

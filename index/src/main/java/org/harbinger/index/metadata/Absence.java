@@ -1,5 +1,6 @@
 package org.harbinger.index.metadata;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.Optional;
 import org.harbinger.cluster.Group;
@@ -8,6 +9,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.time.UptimeStamp;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Uptime;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,8 @@ public final class Absence {
     private final Optional<UptimeStamp> lastRan;
     private volatile boolean isLong = true;
     private volatile boolean excused;
+    /** The replica that this server had when it met a rival. Its being sound proves nothing. */
+    private volatile WeakReference<@Nullable Group> doubted = new WeakReference<>(null);
 
     Absence(Host host, Replicas replicas) {
         this.host = host;
@@ -61,9 +65,16 @@ public final class Absence {
         excused = true;
     }
 
+    /** Another history has been heard of, so this server must be as careful as after a long stop. */
+    void noteRival() {
+        doubted = new WeakReference<>(replicas.local(Topology.METADATA_GROUP));
+        isLong = true;
+        excused = false;
+    }
+
     private void forgetIfSound() {
         Group replica = replicas.local(Topology.METADATA_GROUP);
-        if (replica != null && replica.isSound()) {
+        if (replica != null && replica.isSound() && !replica.equals(doubted.get())) {
             isLong = false;
             excused = false;
         }

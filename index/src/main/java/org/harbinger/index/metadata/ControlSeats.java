@@ -5,14 +5,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.harbinger.cluster.Replicas;
 import org.harbinger.index.metadata.wire.WatchReply;
 
 /**
  * Decides which servers may go on as the cluster while the metadata has no leader. The <i>control seats</i> are the metadata voters.
  *
- * <p>The two rules here belong together. A restart hears so many seats that two of any majority are among them. A forced
- * recovery is either saved on such a majority, or else counts as a new cluster, which must assume that the old one still runs.
+ * <p>A forced recovery may have gone on from any one of the {@link MetadataHolders}, and only that server need know of it. So after a
+ * long stop, each of them must answer.
  * docs/internals/replication.md has the argument.
  *
  * @param newest the newest copy of the metadata on any server that answered
@@ -35,7 +34,7 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                         + ", which may know of a later membership");
             }
         }
-        return wasAway ? doubtOfRecovery() : Optional.empty();
+        return wasAway ? doubtOfRecovery().or(this::doubtOfMarks) : doubtOfMarks();
     }
 
     /** Whether most of all servers have answered. It is quick to say no, which {@link #doubt} is not. */
@@ -59,18 +58,24 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                         .allMatch(seat -> isMajority(informed, replyOf(seat).getMetadataVotersList()));
     }
 
-    /**
-     * Among three servers, two failures are enough for a recovery from a minority. So such a cluster rules that out too, by
-     * hearing every server from the folder that it had, unless a seat has been running all along.
-     */
+    private Optional<String> doubtOfMarks() {
+        long due = MarkedGeneration.of(newest).number();
+        return replies.keySet().stream()
+                .filter(server -> replyOf(server).getMarkedGeneration() > due)
+                .sorted()
+                .findFirst()
+                .map(server -> server
+                        + " has been part of a later generation of the cluster, and is back on an older data folder");
+    }
+
+    /** A seat that has been running all along would have answered a recovery, and so rules one out. */
     private Optional<String> doubtOfRecovery() {
         List<String> intact = intact();
-        if (newest.servers().size() > Replicas.SMALLEST_SIZE
-                || intact.stream().anyMatch(seat -> !replyOf(seat).getWasAway())) {
+        if (intact.stream().anyMatch(seat -> !replyOf(seat).getWasAway())) {
             return Optional.empty();
         }
         List<String> doubts = new ArrayList<>();
-        for (Server server : newest.servers()) {
+        for (Server server : MetadataHolders.of(newest)) {
             if (!replies.containsKey(server.name())) {
                 doubts.add(server.name() + ", which does not answer");
             } else if (!intact.contains(server.name()) && mayHaveForgotten(server)) {
@@ -83,13 +88,18 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                         + String.join(", or from ", doubts));
     }
 
-    /** Without a replica of the metadata, a folder that took part in a recovery shows it by its copy of the metadata, or its epoch. */
+    /**
+     * Without a replica of the metadata, a folder that took part in a recovery shows it by its copy of the metadata, or its epoch.
+     * Without that folder, only the server's {@link GenerationMark} can.
+     */
     private boolean mayHaveForgotten(Server server) {
         WatchReply reply = replyOf(server.name());
         boolean sameFolder = server.folder() == 0
                 ? !newest.membersOf(Topology.METADATA_GROUP).contains(server.name())
                 : server.folder() == reply.getServer().getFolder();
-        return !sameFolder || reply.getEpoch() > newest.epoch();
+        boolean markVouches = reply.getMarkedGeneration() > 0
+                && reply.getMarkedGeneration() == MarkedGeneration.of(newest).number();
+        return !(sameFolder || markVouches) || reply.getEpoch() > newest.epoch();
     }
 
     private WatchReply replyOf(String server) {

@@ -24,8 +24,12 @@ public final class Forks {
 
     /** Whether no second voter has been noted since the cluster was created, or since its metadata was last forced. */
     public static boolean lackSecondVoter(ClusterEntry cluster) {
+        return cluster.getHistory().isEmpty() || endInRecovery(cluster);
+    }
+
+    static boolean endInRecovery(ClusterEntry cluster) {
         List<Fork> forks = of(cluster).getForksList();
-        return forks.isEmpty() || forks.getLast().hasForcing();
+        return !forks.isEmpty() && forks.getLast().hasForcing();
     }
 
     public static ClusterEntry.Builder withSecondVoter(ClusterEntry cluster, long randomId) {

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
@@ -169,7 +170,10 @@ public final class MetadataCache {
             return CompletableFuture.completedFuture(seen);
         }
         Change.Builder change = Change.newBuilder();
-        entries.forEach(entry -> change.addEntries(entry.toBuilder().setVersion(seen.versionOf(entry))));
+        boolean listsHolders = rpc.versions().has(ClusterVersion.SAFER_RULES);
+        entries.stream()
+                .map(entry -> listsHolders ? MetadataHolders.note(entry, seen) : entry)
+                .forEach(entry -> change.addEntries(entry.toBuilder().setVersion(seen.versionOf(entry))));
         return replicas.submit(Topology.METADATA_GROUP, hints(), change.build().toByteString(), SUBMIT_TIMEOUT)
                 .thenCompose(result -> Futures.parse(ChangeResult.parser(), result)
                                 .getApplied()
@@ -180,11 +184,21 @@ public final class MetadataCache {
     /** Takes changes that another copy has. They must be all of those since some version that this copy has had. */
     public synchronized Topology adopt(Delta delta) {
         if (delta.getVersion() > topology.version()) {
+            Topology before = topology;
             topology = (MetadataFile.isLeap(topology.version(), delta.getVersion()) ? Topology.EMPTY : topology)
                     .with(delta);
+            if (before.version() > 0 && endsAuthority(before, topology)) {
+                var _ = save();
+            }
             loop.execute(() -> listeners.forEach(listener -> listener.accept(delta)));
         }
         return topology;
+    }
+
+    /** A replaced token or a removed server makes a recovery void, which this server must still know after a power cut. */
+    private static boolean endsAuthority(Topology before, Topology after) {
+        return !before.operatorTokenHash().equals(after.operatorTokenHash())
+                || after.servers().size() < before.servers().size();
     }
 
     /** Takes the answer to a question, unless this copy has been forgotten since it was asked. */

@@ -6,11 +6,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Group;
+import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
@@ -53,6 +54,7 @@ public final class MetadataWatch {
     private final Replicas replicas;
     private final Roster roster;
     private final Absence absence;
+    private final @Nullable MarkedGeneration marked;
     private final Server self;
     private final Loop loop;
     private final RandomGenerator random;
@@ -71,7 +73,9 @@ public final class MetadataWatch {
     private volatile @Nullable String reportedLeader;
     private volatile long heardLeaderNanos;
 
-    public MetadataWatch(Host host, MetadataCache metadata, Cluster cluster, Server self) {
+    public MetadataWatch(
+            Host host, MetadataCache metadata, Cluster cluster, Server self, @Nullable GenerationMark mark) {
+        this.marked = mark == null ? null : new MarkedGeneration(host.background(), metadata, mark);
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.metadata = metadata;
@@ -104,9 +108,13 @@ public final class MetadataWatch {
     }
 
     public void start() {
+        roster.judgeBy(knowledge());
         loop.execute(this::poll);
         loop.repeat(IDLE_GAP_NANOS, this::callOnSilentServers);
         absence.start();
+        if (marked != null) {
+            marked.start();
+        }
         if (metadata.topology().version() == 0) {
             askUntilJoined(LEAST_GAP_NANOS);
         }
@@ -139,9 +147,35 @@ public final class MetadataWatch {
                 : replica.status().voters();
     }
 
-    /** See {@link Roster#serversWithoutCluster}. */
-    Set<String> serversWithoutCluster() {
-        return roster.serversWithoutCluster();
+    Roster.Outsiders outsiders() {
+        return roster.outsiders();
+    }
+
+    public Roster.Knowledge knowledge() {
+        return new OwnKnowledge(self.name(), metadata, this);
+    }
+
+    /** This server's history, continued by a recovery of the metadata from {@code survivors}. Empty until the cluster keeps one. */
+    public ByteString historyWithRecovery(long randomId, List<String> lost, List<Holder> survivors) {
+        return rpc.versions().has(ClusterVersion.SAFER_RULES)
+                ? Forks.withRecovery(roster.history(), randomId, lost, survivors)
+                : ByteString.EMPTY;
+    }
+
+    /** Whether this server's mark shows that it has seen no second voter since the recovery that its folder ends in. */
+    public boolean isMarkedAsLoneSurvivor() {
+        Topology own = metadata.topology();
+        return Forks.endInRecovery(own.cluster())
+                && markedGeneration() == MarkedGeneration.of(own).number();
+    }
+
+    private long markedGeneration() {
+        return marked == null ? 0 : marked.numberIn(roster.clusterId());
+    }
+
+    /** Only on the metadata loop. */
+    public long randomId() {
+        return random.nextLong();
     }
 
     public Absence absence() {
@@ -311,6 +345,7 @@ public final class MetadataWatch {
                     .addAllMetadataVoters(soundVoters())
                     .setWasAway(absence.isLong())
                     .setEpoch(roster.epoch())
+                    .setMarkedGeneration(markedGeneration())
                     .build()
                     .toByteString();
         });

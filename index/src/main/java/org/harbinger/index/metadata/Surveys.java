@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
@@ -119,9 +119,9 @@ public final class Surveys {
         return ask(servers, question).thenApply(replies -> parse(replies, parser));
     }
 
-    /** Call it after a survey. These servers gave no reply only because they have yet to join the cluster. */
-    public Set<String> serversWithoutCluster() {
-        return watch.serversWithoutCluster();
+    /** Call it after a survey. These servers run, though they gave no reply. */
+    public Roster.Outsiders outsiders() {
+        return watch.outsiders();
     }
 
     private List<String> holdersMissingFrom(Map<String, ?> replies) {

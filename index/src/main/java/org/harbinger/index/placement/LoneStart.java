@@ -1,10 +1,11 @@
 package org.harbinger.index.placement;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
@@ -20,10 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Guards a server whose folder knows of no other server, since that may be a copy from before the cluster grew. It has nobody to
- * ask, so it first gives the others time to call, and its seeds time to answer. After a reboot or a long stop it waits for
- * any seed that its folder does not know, since the command line may be newer than the folder. If the others turn up only after it
- * has gone on alone, it sets its folder aside and joins them empty. Thread-safe.
+ * Guards a server whose folder makes it the only voter on the metadata, since that may be a copy from before others joined it.
+ * Nothing in the folder can tell, and neither can a server that has no later data. So it goes by its command line: one that names no
+ * other server leads unasked, and {@linkplain Roster.Outsiders#mayJoin lets no other join}. Any other waits until a server
+ * shows it a later history, or the operator says that there is none. Thread-safe.
  */
 public final class LoneStart {
     private static final Logger LOG = LoggerFactory.getLogger(LoneStart.class);
@@ -37,39 +38,48 @@ public final class LoneStart {
     private final Rpc rpc;
     private final Roster roster;
     private final MetadataCache metadata;
+    private final MetadataWatch watch;
     private @Nullable CompletableFuture<Void> listened;
 
-    public LoneStart(Cluster cluster, MetadataCache metadata) {
+    public LoneStart(Cluster cluster, MetadataCache metadata, MetadataWatch watch) {
+        this.watch = watch;
         this.rpc = cluster.rpc();
         this.roster = cluster.roster();
         this.metadata = metadata;
     }
 
-    /** Completes once the metadata's witnesses may be named, which is at once unless this server started alone. */
+    /** Completes once the metadata's witnesses may be named, which is at once unless this server must first give unknown ones time to call. */
     synchronized CompletableFuture<Void> listen() {
         if (listened == null) {
-            listened = isAlone()
+            listened = watch.knowledge().votesAlone() && !watch.knowledge().listsOtherServers()
                     ? Futures.after(metadata.loop(), MetadataWatch.LISTEN_NANOS).thenRun(this::lookLater)
                     : Futures.done();
         }
         return listened;
     }
 
-    /** Why this server must not lead alone after a long absence, now that these servers have answered it. */
-    Optional<String> doubt(Set<String> answered) {
-        List<String> silent = roster.seeds().stream()
-                .filter(seed -> isStranger(seed) && !answered.contains(seed))
-                .sorted()
-                .toList();
-        return isAlone() && !silent.isEmpty()
-                ? Optional.of("no answer from " + String.join(", ", silent)
-                        + ", which its command line names and its data folder does not know; that may be an old copy")
-                : Optional.empty();
+    /**
+     * Why this server must not go on unasked as the only voter. The survivor of a recovery may if its mark vouches for its folder, and
+     * it knows all its seeds. The gate then still needs an answer from every server.
+     */
+    Optional<String> doubt() {
+        if (watch.isMarkedAsLoneSurvivor() && metadata.topology().serverNames().containsAll(roster.seeds())) {
+            return Optional.empty();
+        }
+        Set<String> others = new TreeSet<>(roster.seeds());
+        others.addAll(metadata.topology().serverNames());
+        others.remove(rpc.self());
+        return others.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "the data folder of " + rpc.self() + " has the only vote, and may be a copy from before it"
+                                + " shared the data with " + String.join(", ", others));
     }
 
+    /** Until an upgrade is finalized, frames do not name their history, so a server that has gone on alone must ask. */
     private void lookLater() {
         metadata.loop().schedule(LOOK_NANOS, () -> {
-            if (isAlone()) {
+            if (isAlone() && !rpc.versions().has(ClusterVersion.SAFER_RULES)) {
                 Futures.each(
                                 rpc.addresses().keySet().stream()
                                         .filter(this::isStranger)

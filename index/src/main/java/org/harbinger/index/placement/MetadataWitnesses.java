@@ -3,6 +3,7 @@ package org.harbinger.index.placement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,6 +69,13 @@ public final class MetadataWitnesses implements Witnesses {
         });
     }
 
+    @Override
+    public Optional<String> doubtOfLoneVoter(long groupId) {
+        return groupId == Topology.METADATA_GROUP && !watch.absence().isExcused()
+                ? loneStart.doubt()
+                : Optional.empty();
+    }
+
     static Set<String> serversOf(Topology topology, long groupId) {
         GroupEntry group = topology.group(groupId);
         Set<String> servers = new LinkedHashSet<>();
@@ -87,11 +95,9 @@ public final class MetadataWitnesses implements Witnesses {
         // After a long absence every server gets its time to answer, since any may know of a recovery.
         boolean mayHurry = !absence.isLong() && known(this::neverJoined).isEmpty();
         return consult(mayHurry).thenApply(seats -> {
-            seats.doubt(absence.isLong())
-                    .or(() -> loneStart.doubt(seats.replies().keySet()).filter(_ -> absence.isLong()))
-                    .ifPresent(why -> {
-                        throw new Doubt(why);
-                    });
+            seats.doubt(absence.isLong()).ifPresent(why -> {
+                throw new Doubt(why);
+            });
             return known(name -> seats.replies().containsKey(name) || !neverJoined(name));
         });
     }

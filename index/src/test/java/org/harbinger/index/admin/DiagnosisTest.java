@@ -3,7 +3,7 @@ package org.harbinger.index.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
+import org.harbinger.cluster.Roster.Outsiders;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
@@ -53,7 +53,7 @@ class DiagnosisTest {
                 .addAllWanted(SERVERS)));
         List<Heartbeat> reports =
                 List.of(report("s0"), report("s1", others), report("s2", others), report("s3", BLANK));
-        return new Diagnosis(Topology.EMPTY.with(entries.build()), reports, Set.of());
+        return new Diagnosis(Topology.EMPTY.with(entries.build()), reports, Outsiders.NONE);
     }
 
     private static Heartbeat report(String server, ReplicaReport... replicas) {

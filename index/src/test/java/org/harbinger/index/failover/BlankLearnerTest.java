@@ -23,6 +23,7 @@ class BlankLearnerTest {
     @ValueSource(ints = {1, 20})
     void shouldNeitherClaimThatDataIsLostNorForceTheMap(int cutOffSeconds) {
         List<Sensor> sensors = cluster.register(20);
+        cluster.letGrow();
         List.of("s1", "s2").forEach(cluster::start);
         cluster.runSeconds(5);
         cluster.settle();

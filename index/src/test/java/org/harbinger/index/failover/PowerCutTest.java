@@ -18,9 +18,8 @@ import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A power cut beside a dead or wiped server waits only where it leaves under three seats. {@code ControlSeatsTest} has the rest. */
+/** A power cut beside a dead or wiped server waits only if that has held the metadata. {@code ControlSeatsTest} has larger clusters. */
 class PowerCutTest {
     private TestCluster cluster;
     private List<Sensor> sensors;
@@ -166,6 +165,7 @@ class PowerCutTest {
     void shouldGoOnWithoutAHoldersDiskAtTheOperatorsWordAndSpendNoBudget(int servers) {
         create(servers);
         String wiped = holder();
+        cluster.marks.remove(wiped);
 
         powerCutThatWipes(wiped);
 
@@ -179,7 +179,6 @@ class PowerCutTest {
     }
 
     @Test
-    @ExpectedToFail("among three servers, the same disks and messages follow a recovery from the disk that is lost")
     void shouldGoOnByItselfAfterAPowerCutThatCostsOneDisk() {
         create(3);
 
@@ -198,6 +197,7 @@ class PowerCutTest {
         assertThat(cluster.status().problems().getFirst().action()).endsWith("recover --lost s2");
         assertThat(cluster.refusal(cluster.admin().forceRecovery(List.of()))).hasMessageContaining("do not answer");
         cluster.machine("s2").disk().wipe();
+        cluster.marks.remove("s2");
         startAfter(cluster, List.of("s2"), 0);
 
         assertWaitsFor(cluster, "s2, which has lost its data");

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A cluster grew from one server, whose command line still has {@code --create} and no seed. After a power cut that
+ * A cluster grew from one server, whose command line still has {@code --create}, and has lost its seeds. After a power cut that
  * server has a new disk, and is up half a minute before the others. Only one disk is lost.
  */
 @ParameterizedClass
@@ -34,12 +34,13 @@ class CreateLeftOnTest {
 
     @BeforeEach
     void loseTheFoundersDisk() {
+        cluster.letGrow();
         others.forEach(cluster::start);
         cluster.settle();
         cluster.runSeconds(60);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s0").disk().wipe();
-        cluster.start("s0");
+        cluster.start("s0", List.of());
     }
 
     /** A nightly import, or an operator who finds the cluster empty, writes to that server meanwhile. */
@@ -79,15 +80,12 @@ class CreateLeftOnTest {
         assertThat(keptOn("s1")).isEqualTo(120);
     }
 
-    /** Two cannot know that no recovery went on from the disk that is lost. Four need no operator. */
+    /** They cannot know that no recovery went on from the disk that is lost. */
     private void startTheOthers() {
         others.forEach(cluster::start);
-        if (others.size() == 2) {
-            cluster.runSeconds(5);
-            MetadataWaits.assertWaitsFor(
-                    cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
-            MetadataWaits.goOn(cluster, cluster.node("s1"));
-        }
+        cluster.runSeconds(5);
+        MetadataWaits.assertWaitsFor(cluster.await(cluster.node("s1").admin().status()), "gone on from s0");
+        MetadataWaits.goOn(cluster, cluster.node("s1"));
     }
 
     private long keptOn(String server) {

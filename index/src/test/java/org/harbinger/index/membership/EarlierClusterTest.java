@@ -3,6 +3,7 @@ package org.harbinger.index.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -10,11 +11,13 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.Founding;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Settings;
-import org.junit.jupiter.api.Test;
+import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The metadata's three servers lose their disks, so the operator creates a new cluster on them, with the same credentials.
@@ -63,38 +66,53 @@ class EarlierClusterTest {
         }
     }
 
-    @Test
-    void shouldNotLetAWipedServerJoinTheEarlierClusterWhileItsSeedsAreAway() {
+    @ParameterizedTest(name = "with the seeds {0}, and {1} wiped")
+    @CsvSource({"s0 s1 s2, s2", "s2, s2", "s1 s2, s1 s2"})
+    void shouldNotLetAWipedServerJoinTheEarlierClusterWhileNoSeedHasData(String seeds, String wipedServers) {
         TestCluster cluster = new TestCluster(1, 5);
+        List<Sensor> saved = replaceAndStop(cluster);
+        List<String> wiped = List.of(wipedServers.split(" ", -1));
+        wiped.forEach(server -> cluster.machine(server).disk().wipe());
+
+        wiped.forEach(server -> cluster.start(server, List.of(seeds.split(" ", -1))));
+        KEPT.forEach(cluster::start);
+        cluster.runSeconds(15);
+
+        assertThat(wiped).allMatch(server -> cluster.node(server).topology().version() == 0);
+        cluster.running().forEach(server -> cluster.machine(server).crash());
+        MetadataWaits.startAfter(cluster, EMPTIED, 0);
+        if (wiped.size() > 1) {
+            cluster.await(cluster.admin().forceRecovery(List.of()));
+        }
+        cluster.settle();
+        cluster.assertHolds(saved);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void shouldGoWithMostOfItsSeedsIfOneIsBackOnAFolderOfTheEarlierCluster(long seed) {
+        TestCluster cluster = new TestCluster(seed, 5);
+        List<Sensor> saved = replaceAndStop(cluster);
+        cluster.machine("s2").disk().wipe();
+        List.of("s0", "s1", "s3").forEach(cluster::start);
+        NetworkConditions slow = new NetworkConditions(Duration.ofMillis(50), Duration.ZERO, 0, 0, 0, Duration.ZERO);
+        List.of("s0", "s1").forEach(server -> cluster.sim.network().setConditions(cluster.machine(server), slow));
+
+        cluster.start("s2", List.of("s0", "s1", "s3"));
+        cluster.runSeconds(5);
+
+        cluster.machine("s3").crash();
+        cluster.settle();
+        cluster.assertHolds(saved);
+    }
+
+    private static List<Sensor> replaceAndStop(TestCluster cluster) {
         cluster.register(20);
         cluster.running().forEach(server -> cluster.machine(server).crash());
         List<Sensor> saved = createAnew(cluster);
         cluster.runSeconds(10);
         EMPTIED.forEach(server -> cluster.machine(server).crash());
-        cluster.machine("s2").disk().wipe();
-
-        List.of("s2", "s3", "s4").forEach(cluster::start);
-        cluster.runSeconds(15);
-
-        assertThat(cluster.node("s2").topology().version()).isZero();
-        KEPT.forEach(server -> cluster.machine(server).crash());
-        List.of("s0", "s1").forEach(cluster::start);
-        cluster.settle();
-        cluster.assertHolds(saved);
-    }
-
-    /** No seed has a cluster, so there is no other that could be meant. */
-    @Test
-    void shouldJoinTheClusterThatCallsIfEverySeedIsEmptyToo() {
-        TestCluster cluster = new TestCluster(1, 5);
-        EMPTIED.forEach(server -> cluster.machine(server).crash());
-        EMPTIED.forEach(server -> cluster.machine(server).disk().wipe());
-
-        EMPTIED.forEach(cluster::start);
-        cluster.runSeconds(15);
-
-        long id = cluster.node("s3").topology().clusterId();
-        assertThat(EMPTIED).allMatch(server -> cluster.node(server).topology().clusterId() == id);
+        return saved;
     }
 
     /** A power cut after which one machine does not boot. */

@@ -2,9 +2,9 @@ package org.harbinger.index.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Random;
-import org.harbinger.api.Answer;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
@@ -21,6 +21,7 @@ class FoundersOldDiskTest {
     void putTheOldDiskBack() {
         cluster.register(20);
         var whenAlone = cluster.machine("s0").disk().copy();
+        cluster.letGrow();
         List.of("s1", "s2").forEach(cluster::start);
         cluster.runSeconds(60);
         cluster.settle();
@@ -32,12 +33,14 @@ class FoundersOldDiskTest {
 
     @Test
     void shouldGiveNoCompleteAnswerThatLacksALaterSensor() {
-        assertNoWrongAnswerAfterItsStart();
+        cluster.marks.clear();
+
+        assertNoWrongAnswerAfterItsStart(List.of());
     }
 
     @Test
     void shouldWaitForTheSeedsOnItsCommandLineWhileTheOthersAreDown() {
-        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        stopTheOthersAndLeaveOnlyTheCommandLine();
 
         cluster.start("s0", List.of("s0", "s1", "s2"));
         cluster.runSeconds(20);
@@ -52,7 +55,7 @@ class FoundersOldDiskTest {
 
     @Test
     void shouldSendCallersElsewhereWhileItWaitsForItsSeeds() {
-        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        stopTheOthersAndLeaveOnlyTheCommandLine();
         cluster.start("s0", List.of("s0", "s1", "s2"));
         cluster.runSeconds(20);
         assertThat(cluster.node("s0").isCutOff()).isTrue();
@@ -74,15 +77,16 @@ class FoundersOldDiskTest {
     }
 
     @Test
-    void shouldBeRefusedWithoutSeedsByTheClientsAndGatewaysThatKnewTheOthers() {
+    void shouldBeRefusedWithItsWholeMachinePutBackByTheClientsAndGatewaysThatKnewTheOthers() {
         GenerationFence client = new GenerationFence();
         assertThat(client.admits(cluster.node().topology().generation())).isTrue();
         Sensor sensor = cluster.await(cluster.registry().get("d0")).sensor();
-        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        stopTheOthersAndLeaveOnlyTheCommandLine();
         cluster.runSeconds(1);
         cluster.transmissions.clear();
 
-        MetadataWaits.startAfter(cluster, List.of("s0"), 0);
+        cluster.start("s0", List.of());
+        cluster.runSeconds(20);
 
         assertThat(cluster.demand(sensor).complete()).as("it serves").isTrue();
         assertThat(cluster.transmissions).isEmpty();
@@ -90,24 +94,51 @@ class FoundersOldDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "with no seeds, and while nobody calls it, the founder sees exactly what a cluster of one sees after a restart",
-            withExceptions = AssertionError.class)
     void shouldGiveNoneWhileTheOthersAreDownEither() {
         cluster.running().forEach(server -> cluster.machine(server).losePower());
 
-        assertNoWrongAnswerAfterItsStart();
+        assertNoWrongAnswerAfterItsStart(List.of());
     }
 
-    private void assertNoWrongAnswerAfterItsStart() {
-        cluster.start("s0");
+    @Test
+    void shouldGiveNoneFromACopyThatLacksTheCachedMetadata() throws IOException {
+        stopTheOthersAndLeaveOnlyTheCommandLine();
+        cluster.machine("s0").boot().disk().delete("map.cache");
+        cluster.machine("s0").crash();
+
+        assertNoWrongAnswerAfterItsStart(List.of("s1", "s2"));
+    }
+
+    @Test
+    void shouldNotTakeAnEmptySeedsAnswerAsLeaveToGoOn() {
+        stopTheOthersAndLeaveOnlyTheCommandLine();
+        cluster.machine("s1").disk().wipe();
+        cluster.start("s1");
+
+        assertNoWrongAnswerAfterItsStart(List.of("s1"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "with its whole machine put back, and while nobody calls it, the founder is just a cluster of one that restarts",
+            withExceptions = AssertionError.class)
+    void shouldGiveNoneWithItsWholeMachinePutBack() {
+        stopTheOthersAndLeaveOnlyTheCommandLine();
+
+        assertNoWrongAnswerAfterItsStart(List.of());
+    }
+
+    /** As where the credentials are read-only. */
+    private void stopTheOthersAndLeaveOnlyTheCommandLine() {
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.marks.clear();
+    }
+
+    private void assertNoWrongAnswerAfterItsStart(List<String> seeds) {
+        cluster.start("s0", seeds);
         cluster.runSeconds(20);
 
-        Answer answer = cluster.search("s0", TestCluster.everything());
-
-        assertThat(answer.complete() && !TestCluster.ids(answer).contains("late"))
-                .as("complete without the later sensor")
-                .isFalse();
+        cluster.completeIds("s0").ifPresent(ids -> assertThat(ids).contains("late"));
     }
 }

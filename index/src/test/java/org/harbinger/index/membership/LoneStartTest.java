@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A cluster grew from one server, which has no seeds. That server returns on a copy of its disk from when it was alone. */
+/** A cluster grew from one server. That server's whole machine, with its command line, is put back to when it was alone. */
 class LoneStartTest {
     private final TestCluster cluster = new TestCluster(3, 1);
     private SimDisk.Image whenAlone;
@@ -25,17 +25,15 @@ class LoneStartTest {
         growTo(servers);
         List<String> stopped = allStop ? cluster.running() : List.of("s0");
         stopped.forEach(server -> cluster.machine(server).losePower());
-        cluster.machine("s0").disk().restore(whenAlone);
+        putTheMachineBack();
         cluster.runSeconds(stopSeconds);
 
-        stopped.forEach(cluster::start);
+        cluster.start("s0", List.of());
+        stopped.stream().skip(1).forEach(cluster::start);
 
         for (int look = 0; look < 50; look++) {
             cluster.sim.runFor(Duration.ofMillis(200));
-            Answer answer = cluster.search("s0", TestCluster.everything());
-            assertThat(!answer.complete() || answer.rows().size() == sensors.size())
-                    .as("a complete answer has every sensor")
-                    .isTrue();
+            cluster.completeIds("s0").ifPresent(ids -> assertThat(ids).hasSameSizeAs(sensors));
         }
         cluster.settle();
         cluster.assertHolds(sensors);
@@ -49,8 +47,9 @@ class LoneStartTest {
         cluster.runSeconds(seconds);
         List<String> others = cluster.running();
         others.forEach(server -> cluster.machine(server).losePower());
-        cluster.machine("s0").disk().restore(whenAlone);
-        MetadataWaits.startAfter(cluster, List.of("s0"), 0);
+        putTheMachineBack();
+        cluster.start("s0", List.of());
+        cluster.runSeconds(20);
         cluster.await(cluster.registry().delete("d0"));
 
         MetadataWaits.startAfter(cluster, others, 0);
@@ -59,10 +58,75 @@ class LoneStartTest {
         cluster.assertHolds(sensors);
     }
 
+    @Test
+    void shouldLetNoServerJoinUntilItsCommandLineNamesAnother() {
+        cluster.start("s1");
+        cluster.runSeconds(10);
+
+        assertThat(cluster.node("s1").topology().version()).isZero();
+        assertThat(cluster.status().problems())
+                .anyMatch(problem ->
+                        problem.what().endsWith("s1.") && problem.action().contains("--seed"));
+        cluster.letGrow();
+        assertThat(cluster.settle().servers()).hasSize(2);
+    }
+
+    @Test
+    void shouldPassNothingOfItsOwnHistoryToANewServer() {
+        List<String> sound = growAndGoBack();
+        cluster.start("s3");
+        cluster.runSeconds(20);
+
+        MetadataWaits.startAfter(cluster, sound, 0);
+
+        assertThat(cluster.settle().servers()).hasSize(4);
+        cluster.assertHolds(sensors);
+    }
+
+    /** The operator has wrongly said that no folder was put back. */
+    @Test
+    void shouldCallNothingCompleteOnceItHasGrownAgainAndMeetsTheOthers() {
+        List<String> sound = growAndGoBack();
+        cluster.letGrow();
+        cluster.start("s3");
+        cluster.runSeconds(20);
+
+        MetadataWaits.startAfter(cluster, sound, 0);
+
+        assertThat(cluster.running())
+                .noneMatch(server ->
+                        cluster.search(server, TestCluster.everything()).complete());
+        cluster.refusal(cluster.registry().delete("d0"));
+        assertThat(cluster.status().problems().getFirst().what()).contains("two histories", "s1, s2");
+        for (String server : List.of("s0", "s3")) {
+            cluster.machine(server).crash();
+            cluster.machine(server).disk().wipe();
+        }
+        MetadataWaits.startAfter(cluster, List.of("s0", "s3"), 0);
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    /** Gives the sound servers, which are stopped. */
+    private List<String> growAndGoBack() {
+        growTo(3);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        putTheMachineBack();
+        cluster.start("s0", List.of());
+        cluster.runSeconds(10);
+        return List.of("s1", "s2");
+    }
+
+    private void putTheMachineBack() {
+        cluster.machine("s0").disk().restore(whenAlone);
+        cluster.marks.remove("s0");
+    }
+
     private void growTo(int servers) {
         cluster.register(20);
         cluster.runSeconds(1);
         whenAlone = cluster.machine("s0").disk().copy();
+        cluster.letGrow();
         IntStream.range(1, servers).forEach(n -> cluster.start("s" + n));
         cluster.runSeconds(60);
         cluster.settle();

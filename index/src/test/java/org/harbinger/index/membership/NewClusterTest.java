@@ -33,6 +33,8 @@ class NewClusterTest {
         cluster.start("s0", List.of());
 
         assertThat(cluster.refusal(createAt("s0")).code()).isEqualTo(Refusal.Code.CONFLICT);
+        cluster.machine("s0").crash();
+        cluster.start("s0");
         cluster.settle();
         cluster.assertHolds(sensors);
     }

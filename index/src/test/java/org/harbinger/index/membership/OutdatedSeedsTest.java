@@ -21,18 +21,22 @@ class OutdatedSeedsTest {
         cluster.runSeconds(45);
     }
 
+    /** An earlier cluster may have removed a server of that name too. */
     @Test
-    void shouldJoinByThemselvesIfTheDeadSeedHasBeenRemoved() {
+    void shouldJoinOnlyOnceOneHasARunningSeedEvenIfTheDeadOneHasBeenRemoved() {
         cluster.await(cluster.admin().removeServer("s2"));
 
         wipeTwo();
 
+        assertThat(WIPED).allMatch(server -> cluster.node(server).topology().version() == 0);
+        cluster.machine("s0").crash();
+        cluster.start("s0", List.of("s3"));
         cluster.settle();
         cluster.assertHolds(sensors);
     }
 
     @Test
-    void shouldOtherwiseBeNamedAsEmptyAndNotAsLost() {
+    void shouldBeNamedAsEmptyAndNotAsLost() {
         cluster.machine("s3").crash();
         cluster.machine("s4").crash();
         List.of("s3", "s4").forEach(cluster::start);

@@ -24,6 +24,7 @@ class UnusedSeedsTest {
     @ValueSource(booleans = {true, false})
     void shouldGoOnAfterARestartOfAll(boolean reboots) {
         List<Sensor> sensors = cluster.register(20);
+        cluster.letGrow();
         List.of("s1", "s2").forEach(server -> cluster.start(server, SEEDS));
         cluster.runSeconds(15);
         cluster.settle();

@@ -7,24 +7,40 @@ import static org.harbinger.index.MetadataWaits.startAfter;
 import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** After a power cut, the metadata's own voters decide whether the cluster goes on. Nobody here calls an operator. */
+/** After a power cut, the metadata's own voters decide whether the cluster can go on. Beside a dead one, that takes the operator's word. */
 class ControlSeatsTest {
     private TestCluster cluster;
     private List<Sensor> sensors;
 
     @ParameterizedTest(name = "{1} of {0} servers dead for {2} s")
     @CsvSource({"4,1,0", "4,1,60", "5,1,0", "5,1,10", "5,1,60", "5,2,10", "5,2,60", "8,2,10", "8,2,60"})
-    void shouldGoOnAfterAPowerCutBesideDeadSeats(int servers, int dead, int seconds) {
+    void shouldGoOnAtTheOperatorsWordAfterAPowerCutBesideDeadSeats(int servers, int dead, int seconds) {
         create(servers);
-        seats().subList(0, dead).forEach(seat -> cluster.machine(seat).losePower());
+        List<String> gone = seats().subList(0, dead);
+        gone.forEach(seat -> cluster.machine(seat).losePower());
         cluster.runSeconds(seconds);
+
+        powerCut(cluster, cluster.running(), 120);
+
+        gone.forEach(seat -> MetadataWaits.assertWaitsFor(cluster, seat + ", which does not answer"));
+        MetadataWaits.goOn(cluster);
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    @ExpectedToFail("the same disks and messages follow a recovery from the server that seems dead")
+    void shouldGoOnByItselfAfterAPowerCutBesideADeadSeat() {
+        create(5);
+        cluster.machine(seats().getFirst()).losePower();
 
         powerCut(cluster, cluster.running(), 120);
 
@@ -77,6 +93,7 @@ class ControlSeatsTest {
 
         powerCut(cluster, cluster.running(), 120);
 
+        MetadataWaits.goOn(cluster);
         cluster.assertHolds(sensors);
     }
 

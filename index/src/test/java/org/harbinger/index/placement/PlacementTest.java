@@ -135,6 +135,7 @@ class PlacementTest {
         TestCluster cluster = new TestCluster(5, 1);
         List<Sensor> sensors = cluster.register(200);
         assertThat(cluster.refusal(cluster.admin().drain("s0", true)).code()).isEqualTo(Code.CONFLICT);
+        cluster.letGrow();
         List.of("s1", "s2", "s3").forEach(cluster::start);
         assertThat(cluster.settle().servers()).hasSize(4).allMatch(server -> server.replicas() >= 4);
 

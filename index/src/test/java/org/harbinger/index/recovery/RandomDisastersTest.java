@@ -170,7 +170,6 @@ class RandomDisastersTest {
             stop(behind);
             wipe(behind);
         }
-        traffic.noteLoss();
         if (!lost.contains(behind) && !cluster.machine(behind).isUp()) {
             start(behind);
         }
@@ -450,7 +449,6 @@ class RandomDisastersTest {
             wipe(server);
         }
         lost.remove(server);
-        traffic.returned.add(server);
         start(server);
     }
 

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
@@ -181,6 +182,11 @@ class RandomRecoveriesTest {
         }
         // One that sets its folder aside is without a map for a moment, and refuses writes.
         cluster.runSeconds(10);
+        if (Stream.of("s0", "s1", "s2")
+                .allMatch(seed -> cluster.node(seed).topology().version() == 0)) {
+            cluster.machine("s0").crash();
+            cluster.start("s0", cluster.running()); // As its log asks, since no seed has data.
+        }
         lost.forEach(server -> cluster.await(cluster.node(server).ready()));
         awaitStatus(status -> status.problems().isEmpty());
         sensors = sensors.stream()

@@ -14,6 +14,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.index.Founding;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
@@ -90,14 +91,16 @@ class RecoveryTest {
     void shouldNotCreateASecondClusterOnAWipedServerThatHasNoSeeds() {
         TestCluster cluster = new TestCluster(7, 1);
         List<Sensor> sensors = cluster.register(20);
+        cluster.letGrow();
         List.of("s1", "s2").forEach(cluster::start);
         cluster.settle();
 
         cluster.machine("s0").crash();
         cluster.machine("s0").disk().wipe();
         cluster.runSeconds(60);
-        cluster.start("s0");
-        cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("another hash")));
+        cluster.start("s0", List.of());
+        cluster.refusal(cluster.node("s0").createCluster(Founding.withDefaults("another hash")));
+        MetadataWaits.restart(cluster, List.of("s0"), 0);
 
         assertThat(cluster.node("s0").topology().operatorTokenHash()).isEqualTo("hash");
         cluster.settle();

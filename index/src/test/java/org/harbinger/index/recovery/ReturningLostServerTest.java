@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.harbinger.index.directory.Registry.Registered;
@@ -20,7 +21,6 @@ import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Two servers lose power while the third is away, and the operator forces a recovery from the third. When the power is
@@ -130,11 +130,16 @@ class ReturningLostServerTest {
         cluster.runSeconds(30);
 
         recoverFrom("s1");
-        writeWhileTheSurvivorIsAway("s1");
+        writeWhileTheSurvivorIsAway("s1", () -> {
+            // Both histories have had a recovery, so the operator must choose.
+            assertThat(cluster.status().problems().getFirst().what()).contains("two histories");
+            lost.forEach(server -> cluster.machine(server).crash());
+            lost.forEach(server -> cluster.machine(server).disk().wipe());
+            MetadataWaits.startAfter(cluster, lost, 0);
+        });
         cluster.assertHolds(sensors);
     }
 
-    /** To the lost servers this is a power cut beside a dead server, so they go on as the old cluster. */
     @Test
     void shouldAcknowledgeNothingToTheNewTokenOfASurvivorWhoseCopiesHadAllBeenReplaced() {
         writeBesideAReplacedSurvivor();
@@ -153,9 +158,11 @@ class ReturningLostServerTest {
         writeWhileTheSurvivorIsAway(survivor);
     }
 
-    /** A cluster never waits for a server that it has removed, and that server's folder does not know of the removal. */
-    @Test
-    void shouldAcknowledgeNothingToTheNewTokenOfASurvivorThatHadBeenRemoved() {
+    /** A cluster never waits for a server that it has removed, and so does not give way to it either. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldLoseNoWriteBesideASurvivorThatHadBeenRemoved(boolean withTheNewToken) {
+        writerMovesOn = withTheNewToken;
         cluster.start("s3");
         cluster.settle();
         String survivor =
@@ -230,18 +237,12 @@ class ReturningLostServerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
-            withExceptions = AssertionError.class)
     void shouldLoseNoWriteWithTheOldTokenBesideASurvivorWhoseCopiesHadAllBeenReplaced() {
         writerMovesOn = false;
         writeBesideAReplacedSurvivor();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
-            withExceptions = AssertionError.class)
     void shouldLoseNoWriteWithTheOldTokenBesideASurvivorThatHeldTheMetadataOnlyForAWhile() {
         writerMovesOn = false;
         writeBesideASurvivorThatHeldTheMetadataForAWhile();
@@ -270,11 +271,16 @@ class ReturningLostServerTest {
     }
 
     private void writeWhileTheSurvivorIsAway(String survivor) {
+        writeWhileTheSurvivorIsAway(survivor, () -> {});
+    }
+
+    private void writeWhileTheSurvivorIsAway(String survivor, Runnable onceItIsBack) {
         cluster.machine(survivor).crash();
         lost.forEach(cluster::start);
         writeIfPossible(lost.getFirst());
         cluster.start(survivor);
         cluster.runSeconds(60);
+        onceItIsBack.run();
 
         assertThat(cluster.listAll())
                 .extracting(Registered::sensor)

@@ -50,10 +50,25 @@ class SuccessionTest {
         cluster.machine("s4").losePower();
 
         startAfter(cluster, lost, 0);
+        assertThat(cluster.search("s0", TestCluster.everything()).complete()).isFalse();
+        MetadataWaits.goOn(cluster); // The operator is wrong.
 
         assertThat(cluster.search("s0", TestCluster.everything()).complete())
                 .as("the old cluster serves")
                 .isTrue();
+        assertThat(sensorsReadAfter(5)).isZero();
+    }
+
+    @Test
+    void shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted() {
+        List<String> lost = lose(4);
+        cluster.await(recover(lost, true));
+        cluster.machine("s4").losePower();
+        TestCluster.GATEWAYS.forEach(id -> cluster.gateway(id).crash());
+        TestCluster.GATEWAYS.forEach(cluster::startGateway);
+
+        startAfter(cluster, lost, 0);
+
         assertThat(sensorsReadAfter(5)).isZero();
     }
 

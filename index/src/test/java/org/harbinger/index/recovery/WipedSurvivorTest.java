@@ -14,7 +14,6 @@ import org.harbinger.index.TokenHolder;
 import org.harbinger.runtime.Disk;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lost servers start on their folders. The survivor has a new disk, and the servers that took their places are away. */
 class WipedSurvivorTest {
@@ -46,20 +45,33 @@ class WipedSurvivorTest {
         assertKept(writeOnTheFirstThree());
     }
 
+    @Test
+    void shouldGoBackToACopyFromBeforeTheRecoveryOnlyAtTheOperatorsWord() {
+        SimDisk.Image before = recoverAndStop();
+        cluster.machine("s2").disk().restore(before);
+        List<String> first = List.of("s0", "s1", "s2");
+        MetadataWaits.startAfter(cluster, first, 0);
+        MetadataWaits.assertWaitsFor(cluster, "s2 has been part of a later generation");
+
+        MetadataWaits.goOn(cluster);
+        cluster.runSeconds(10);
+        MetadataWaits.powerCut(cluster, first, 120);
+
+        assertThat(cluster.listAll()).hasSize(20);
+    }
+
     /** Those three machines are just what a power cut of the whole cluster leaves, so they serve. */
     @Test
-    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorOnACopyFromBeforeTheRecovery() {
+    void shouldAcknowledgeNothingToTheNewTokenBesideASurvivorWhoseWholeMachineIsFromBeforeTheRecovery() {
         SimDisk.Image before = recoverAndStop();
+        cluster.marks.remove("s2");
         cluster.machine("s2").disk().restore(before);
 
         assertOldClusterRefusesNewToken();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the old cluster acknowledges writes to a caller who has seen nothing of the new one",
-            withExceptions = AssertionError.class)
-    void shouldAcknowledgeNothingToTheOldTokenThereEither() {
+    void shouldAcknowledgeNothingToTheOldTokenBesideASurvivorOnACopyFromBeforeTheRecovery() {
         SimDisk.Image before = recoverAndStop();
         cluster.machine("s2").disk().restore(before);
 

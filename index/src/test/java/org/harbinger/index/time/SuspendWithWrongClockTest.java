@@ -292,6 +292,7 @@ class SuspendWithWrongClockTest {
     void shouldGoOnReadingAfterASuspendIfTheOnlyOtherServerDiedAsItJoined() {
         TestCluster cluster = new TestCluster(1, 1);
         Sensor dock = cluster.register(1).getFirst();
+        cluster.letGrow();
         cluster.start("s1");
         cluster.await(cluster.node("s1").ready());
         cluster.machine("s1").crash();

@@ -1,0 +1,107 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.MetadataWaits.startAfter;
+
+import java.util.List;
+import org.harbinger.api.Answer;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.TestCluster;
+import org.harbinger.sim.Machine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery is forced on servers that have no right to the cluster, while its real servers are paused or stopped. */
+class RivalHistoriesTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private List<Sensor> sensors = cluster.register(20);
+    private List<String> real;
+
+    @ParameterizedTest(name = "removed: {0}; the real servers reboot: {1}")
+    @CsvSource({"true,false", "true,true", "false,false"})
+    void shouldKeepItsDataWhenTheServersThatItWroteOffAreRecoveredToo(boolean removed, boolean reboots) {
+        List<String> lost = List.of("s1", "s2");
+        cluster.settle();
+        lost.forEach(server -> cluster.machine(server).losePower());
+        cluster.await(cluster.admin().forceRecovery(lost, "real", true));
+        startAfter(cluster, List.of("s3", "s4"), 0);
+        if (removed) {
+            lost.forEach(server -> cluster.await(cluster.admin().removeServer(server)));
+        }
+
+        recoverBehindItsBack(lost, List.of("s0"), reboots);
+
+        assertOnlyTheRealClusterServes(lost);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepItsDataWhenAServerIsRecoveredWithATokenThatWasReplaced(boolean reboots) {
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
+        cluster.runSeconds(1);
+
+        recoverBehindItsBack(List.of("s2"), List.of("s0", "s1"), reboots);
+
+        if (reboots) {
+            assertThat(cluster.status().problems().getFirst().what()).contains("two histories");
+            assertThat(cluster.status().problems())
+                    .noneMatch(problem -> problem.action().contains("recover"));
+            empty(List.of("s2"));
+            MetadataWaits.goOn(cluster);
+            assertHeals();
+        } else {
+            assertOnlyTheRealClusterServes(List.of("s2"));
+        }
+    }
+
+    private void recoverBehindItsBack(List<String> rivals, List<String> named, boolean reboots) {
+        sensors = cluster.register(21);
+        real = cluster.running();
+        real.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::pause);
+        startAfter(cluster, rivals, 0);
+        cluster.await(cluster.admin().forceRecovery(named, "rival", true));
+        real.forEach(
+                reboots ? cluster::start : server -> cluster.machine(server).resume());
+        cluster.runSeconds(30);
+    }
+
+    private void assertOnlyTheRealClusterServes(List<String> rivals) {
+        for (String server : real) {
+            Answer answer = cluster.search(server, TestCluster.everything());
+            assertThat(answer.complete()).as(server).isTrue();
+            assertThat(TestCluster.ids(answer)).hasSameSizeAs(sensors);
+        }
+        for (String server : rivals) {
+            assertThat(cluster.search(server, TestCluster.everything()).complete())
+                    .as(server)
+                    .isFalse();
+            cluster.refusal(cluster.node(server).registry().delete("d0"));
+            assertThat(cluster.await(cluster.node(server).admin().status())
+                            .problems()
+                            .getFirst()
+                            .what())
+                    .contains("two histories");
+        }
+        empty(rivals);
+        assertHeals();
+    }
+
+    private void empty(List<String> servers) {
+        servers.forEach(server -> cluster.machine(server).crash());
+        servers.forEach(server -> cluster.machine(server).disk().wipe());
+        startAfter(cluster, servers, 0);
+    }
+
+    private void assertHeals() {
+        TestCluster.GATEWAYS.forEach(id -> cluster.gateway(id).crash()); // They have seen the rival's generation.
+        TestCluster.GATEWAYS.forEach(cluster::startGateway);
+        cluster.settle();
+        cluster.assertHolds(sensors);
+        assertThat(cluster.node().topology().operatorTokenHash()).isEqualTo("real");
+    }
+}
