@@ -1,61 +1,55 @@
 package org.harbinger.core.search;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 
-/** Picks the rows of a {@code top} answer from a scope that is in rank order: matches, then {@link LateMatches}, then long shots. */
+/**
+ * Picks a scope's first rows in the {@link TopOrder}.
+ *
+ * <p>The scope is in rank order, but labelling forecasts a sensor again if it was written meanwhile, and in an area without distances that
+ * changes its rank. Such a row is kept, and proves nothing about those after it. So the walk ends only once enough matches have held their rank.
+ */
 final class TopRows {
-    private final Query query;
 
-    /** Every row that may have a place, in rank order. The lists below name its rows. */
+    private final Query query;
+    private final int wanted;
+
+    /** Every row that may have a place. */
     private final Rows shortlist;
 
-    private final IntList matches = new IntArrayList();
-    private final IntList late = new IntArrayList();
+    // Of those that have held their rank. A long shot is no likely match, but its evidence cannot rule it out.
+    private int matches;
+    private int longShots;
 
-    /** Sensors that are no likely match, but whose evidence cannot rule them out. */
-    private final IntList longShots = new IntArrayList();
-
-    TopRows(Query query, Scope scope, Labeller labeller) {
+    TopRows(Query query, int wanted, Scope scope, Labeller labeller) {
         this.query = query;
-        shortlist = new Rows(Math.min(query.limit(), scope.size));
+        this.wanted = wanted;
+        shortlist = new Rows(Math.min(wanted, scope.size));
+        float[] rankedBy = query.area().hasDistances() ? null : Arrays.copyOf(scope.probabilities, scope.size);
         Verdicts verdicts = labeller.verdicts;
-        while (matches.size() < query.limit() && verdicts.giveNextBatch()) {
-            for (int n = 0; n < verdicts.batch.size && matches.size() < query.limit(); n++) {
+        while (!hasEnoughMatches() && verdicts.giveNextBatch()) {
+            for (int n = 0; n < verdicts.batch.size && !hasEnoughMatches(); n++) {
                 boolean match = verdicts.isMatch(n);
-                IntList list = !match ? longShots : verdicts.isLate(n) ? late : matches;
-                if ((match || !verdicts.isTrusted(n)) && list.size() < query.limit()) {
-                    list.add(shortlist.size());
+                boolean held = rankedBy == null
+                        || Float.compare(rankedBy[verdicts.batch.first + n], verdicts.probability(n)) == 0;
+                if (match || (!verdicts.isTrusted(n) && (longShots < wanted || !held))) {
                     labeller.addRows(n, n + 1, shortlist);
+                    matches += held && match ? 1 : 0;
+                    longShots += held && !match ? 1 : 0;
                 }
             }
         }
     }
 
     boolean hasEnoughMatches() {
-        return matches.size() + late.size() >= query.limit();
+        return matches >= wanted;
     }
 
     Rows rows() {
-        if (matches.size() == shortlist.size()) {
-            return shortlist;
-        }
-        int kept = LateMatches.keepingItsPlace(
-                query,
-                IntStream.concat(matches.intStream(), late.intStream()).sorted(),
-                new IntOpenHashSet(late)::contains,
-                shortlist::probability);
-        IntList chosen = new IntArrayList(matches);
-        if (kept != LateMatches.NONE) {
-            chosen.add(kept);
-            chosen.sort(null);
-        }
-        late.intStream().filter(row -> row != kept).forEach(chosen::add);
-        chosen.addAll(longShots);
-        return shortlist.select(chosen.intStream().limit(query.limit()).toArray());
+        return matches == shortlist.size()
+                ? shortlist
+                : shortlist.select(
+                        new TopOrder(query, shortlist).ranked().limit(wanted).toArray());
     }
 }

@@ -39,7 +39,7 @@ final class TopScope {
     /** If the likeliest are too few matches, any other may have a place: by a fresh reading, or for lack of evidence. */
     private void rankByChance(Query query, int limit, @Nullable LeaderTimestamp timestamp, Scope scope) {
         float[] p = scope.probabilities;
-        IntComparator likelier = (a, b) -> tieById(Float.compare(rank(p[b]), rank(p[a])), scope, a, b);
+        IntComparator likelier = (a, b) -> tieById(TopOrder.likelierFirst(p[a], p[b]), scope, a, b);
         int end = sortFirst(scope, 0, limit + SPARE_MATCHES, likelier);
         int matches = 0;
         for (int i = 0; i < end; i++) {
@@ -47,10 +47,6 @@ final class TopScope {
         }
         scope.stopsEarly = matches >= limit && end < scope.size;
         scope.size = scope.stopsEarly ? end : sortFirst(scope, end, scope.size, likelier);
-    }
-
-    private static float rank(float probability) {
-        return Float.isNaN(probability) ? -1 : probability;
     }
 
     /** Walks outward in growing rings, and sorts and forecasts little further than it must. */

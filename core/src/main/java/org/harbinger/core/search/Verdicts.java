@@ -253,11 +253,6 @@ final class Verdicts {
                 : ShardSearch.isLikely(query, probability(n));
     }
 
-    /** See {@link LateMatches}. */
-    boolean isLate(int n) {
-        return label(n) == Label.UNCHECKED && timestamp != null && LateMatches.isLate(query, reason(n, timestamp));
-    }
-
     /** When a verified sensor stops being so. */
     long verifiedUntilNanos(int n, LeaderTimestamp time) {
         long shorterNanos = Math.max(0, Reading.VERIFIED_NANOS - limitMillis * 1_000_000);

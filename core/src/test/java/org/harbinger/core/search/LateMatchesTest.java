@@ -46,11 +46,26 @@ class LateMatchesTest {
         assertThat(rows.counts().of(Label.VERIFIED_MATCH)).isEqualTo(3);
     }
 
+    @Test
+    void aLateMatchDoesNotGiveWayToOneThatIsNotVerifiedEither() {
+        assertThat(ids(top(0.999f, Set.of(0, 1), Set.of(2, 3, 4, 5)))).containsExactly("s0", "s1", "s2");
+    }
+
+    @Test
+    void withTooFewVerifiedTheNearestLateMatchesStayInTheirPlaces() {
+        assertThat(ids(top(0.999f, Set.of(0, 1, 2, 3, 5)))).containsExactly("s0", "s1", "s4");
+    }
+
     private static Rows top(float probability, Set<Integer> late) {
+        return top(probability, late, Set.of());
+    }
+
+    private static Rows top(float probability, Set<Integer> late, Set<Integer> paused) {
         SensorTable table = new SensorTable(0);
         for (int n = 0; n < 6; n++) {
             int slot = table.add(Sensor.of("s" + n, "k", "g", 0, 0.0001 * (n + 1)), 1);
-            table.setReading(slot, 2, 1, 0, late.contains(n) ? 60_000 : 99_500);
+            table.setReading(slot, 2, 1, 0, late.contains(n) || paused.contains(n) ? 60_000 : 99_500);
+            table.setFlag(slot, SensorTable.PAUSED, paused.contains(n));
             table.setMisses(slot, late.contains(n) ? 1 : 0);
         }
         table.publish();
@@ -72,7 +87,7 @@ class LateMatchesTest {
         });
         Scope scope = new Scope();
         search.scope(QUERY, 0, TIMESTAMP, scope);
-        return search.label(QUERY, scope, TIMESTAMP);
+        return LateMatches.answer(QUERY, search.label(QUERY, scope, TIMESTAMP));
     }
 
     private static List<String> ids(Rows rows) {

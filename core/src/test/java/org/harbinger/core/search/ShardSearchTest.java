@@ -174,10 +174,11 @@ class ShardSearchTest {
         Query top = Query.of("k", new Area.Circle(0, 0, 100), LISTING.range(), Mode.TOP)
                 .withThresholds(1, 0.1);
 
-        Rows two = rows(top.withLimit(2), TIMESTAMP);
-        Rows three = rows(top.withLimit(3), TIMESTAMP);
+        Rows two = LateMatches.answer(top.withLimit(2), rows(top.withLimit(2), TIMESTAMP));
+        Rows three = LateMatches.answer(top.withLimit(3), rows(top.withLimit(3), TIMESTAMP));
 
-        assertThat(List.of(two.id(0), two.id(1), three.id(2))).containsExactly("s1", "s2", "s0");
+        assertThat(List.of(two.id(0), two.id(1))).containsExactly("s1", "s2");
+        assertThat(List.of(three.id(0), three.id(1), three.id(2))).containsExactly("s0", "s1", "s2");
     }
 
     @Test

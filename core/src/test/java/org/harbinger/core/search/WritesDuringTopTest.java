@@ -12,6 +12,7 @@ import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WritesDuringTopTest {
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long TICK_MILLIS = 100_000_000;
+
+    private static final double AT_THE_EDGE = 5;
 
     private final SensorTable table = new SensorTable(0);
     private final Scope scope = new Scope();
@@ -30,6 +33,7 @@ class WritesDuringTopTest {
         public void probabilities(int[] slots, int from, int to, Range range, ForecastTime time, float[] out) {
             for (int i = from; i < to; i++) {
                 out[i] = range.contains(table.value(slots[i])) ? 0.999f - (float) table.lat(slots[i]) : 0.01f;
+                out[i] = table.value(slots[i]) == AT_THE_EDGE ? 0.55f : out[i];
             }
         }
 
@@ -55,6 +59,19 @@ class WritesDuringTopTest {
         List<String> listed = top(circle, () -> {
             for (int slot = 0; slot < 5; slot++) {
                 table.setReading(slot, 0, 2, NOW_MILLIS - 100, TICK_MILLIS - 100);
+            }
+        });
+
+        assertThat(listed).containsExactly("d5", "d6", "d7", "d8", "d9", "d10");
+    }
+
+    @Test
+    void aMatchThatBecomesLessLikelyLosesItsRank() {
+        List<String> listed = top(false, () -> {
+            for (int slot = 0; slot < 5; slot++) {
+                table.tileVersions().beginWrite(slot);
+                table.setReading(slot, AT_THE_EDGE, 2, NOW_MILLIS - 30_000, TICK_MILLIS - 30_000);
+                table.tileVersions().endWrite(slot);
             }
         });
 

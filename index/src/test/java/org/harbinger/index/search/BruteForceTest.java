@@ -2,6 +2,7 @@ package org.harbinger.index.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
+import static org.harbinger.index.TestCluster.everything;
 import static org.harbinger.index.TestCluster.ids;
 
 import java.math.BigDecimal;
@@ -14,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -28,6 +31,7 @@ import org.harbinger.api.Field;
 import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Reason;
@@ -78,6 +82,41 @@ class BruteForceTest {
         for (long seed : List.of(1018L, 1069L, 1137L, 2129L)) {
             judgeAll(seed, () -> readFor(strictQuery()));
         }
+    }
+
+    @Property(seed = "30", tries = 4, shrinking = ShrinkingMode.OFF)
+    void soDoesTopBesidePushesSplitsSlowRepliesAndSpentAllowances(@ForAll long seed) {
+        judgeAll(seed, this::troubledTop);
+    }
+
+    /** A split is left running, so the query may meet it, and may go by metadata from before it. */
+    private Query troubledTop() {
+        cluster.await(cluster.registry()
+                .push(
+                        random.ints(20, 0, SENSORS)
+                                .distinct()
+                                .mapToObj(n -> PushedReading.of("d" + n, random.nextInt(30), cluster.sim.nowMillis()))
+                                .toList(),
+                        ""));
+        cluster.replyDelay = Duration.ofMillis(100);
+        Query drawn = query();
+        if (random.nextInt(20) == 0) {
+            readFor(everything().withThresholds(1, 0).withWaitMillis(1_000));
+        }
+        random.ints(random.nextInt(12), 0, SENSORS)
+                .mapToObj(n -> cluster.startSearch("s0", TestCluster.verifying(sensors.get(n))))
+                .toList()
+                .forEach(cluster::await);
+        cluster.replyDelay = Duration.ofMillis(oneOf(100, 3_000));
+        Query top = readFor(Query.of(KIND, drawn.area(), drawn.range(), Mode.TOP)
+                .withThresholds(1, 0.1)
+                .withWaitMillis(1 + random.nextInt(600))
+                .withLimit(1 + random.nextInt(12)));
+        if (random.nextInt(10) == 0) {
+            var _ = cluster.admin().splitBusiest(1);
+            cluster.sim.runFor(Duration.ofMillis(random.nextInt(1_000)));
+        }
+        return top;
     }
 
     private void judgeAll(long seed, Supplier<Query> queries) {
@@ -202,7 +241,7 @@ class BruteForceTest {
 
     private boolean judge(Query query) {
         server = "s" + random.nextInt(3);
-        Expected expected = scan(query);
+        List<Known> before = known(query);
         List<Answer> pages = new ArrayList<>();
         Query page = query;
         do {
@@ -213,10 +252,12 @@ class BruteForceTest {
         assertThat(pages).allMatch(answer -> answer.complete() && answer.rows().size() <= query.limit());
         List<String> listed =
                 pages.stream().flatMap(answer -> ids(answer).stream()).toList();
+        Set<String> refused = uncheckedForBudget(pages.getFirst().rows());
+        Expected expected = scan(query, before, refused);
         if (query.mode() == Mode.RELIABLE) {
             assertThat(listed).as("%s", query).containsExactlyInAnyOrderElementsOf(expected.ids);
         }
-        if (!expected.equals(scan(query))) {
+        if (!expected.equals(scan(query, known(query), refused))) {
             return false;
         }
         if (query.mode() == Mode.TOP) {
@@ -244,30 +285,22 @@ class BruteForceTest {
         assertThat(counts.unchecked()).as("%s", query).isGreaterThanOrEqualTo(scanned.unchecked());
     }
 
-    private Expected scan(Query query) {
-        List<Known> scope = known(query).stream()
-                .filter(known -> isInScope(query, known.sensor))
-                .toList();
+    /** Only the answer can tell which reads the leaders have {@code refused} for the app's allowance. */
+    private Expected scan(Query query, List<Known> all, Set<String> refused) {
+        List<Known> scope =
+                all.stream().filter(known -> isInScope(query, known.sensor)).toList();
         if (query.mode() == Mode.TOP) {
             Comparator<Known> rank = Comparator.<Known>comparingDouble(
                             known -> query.area() instanceof Area.Circle circle
                                     ? meters(circle, known.sensor)
                                     : -known.probability)
                     .thenComparing(known -> known.sensor.id());
-            // A lone late match keeps its place if it is almost sure.
-            List<Known> late = scope.stream()
-                    .filter(known -> matches(query, known))
-                    .sorted(rank)
-                    .limit(query.limit())
-                    .filter(known -> tier(query, known) == 1)
-                    .toList();
-            List<Known> kept = late.size() == 1 && late.getFirst().probability >= 0.99f ? late : List.of();
-            scope = scope.stream()
+            List<Known> ranked = scope.stream()
                     .filter(known -> matches(query, known) || !known.trusted)
-                    .sorted(Comparator.<Known>comparingInt(known -> kept.contains(known) ? 0 : tier(query, known))
+                    .sorted(Comparator.<Known, Boolean>comparing(known -> !matches(query, known))
                             .thenComparing(rank))
-                    .limit(query.limit())
                     .toList();
+            scope = top(query, ranked, refused);
         }
         return new Expected(
                 scope.stream().map(known -> known.sensor.id()).toList(),
@@ -283,12 +316,23 @@ class BruteForceTest {
         return query.confidence() == 1 && query.waitMillis() > 0;
     }
 
-    /** Where only readings count, a likely match that could have been read gives way to the others. */
-    private static int tier(Query query, Known known) {
-        if (!matches(query, known)) {
-            return 2;
+    /** The rule of docs/reference/search-api.md. */
+    private static List<Known> top(Query query, List<Known> ranked, Set<String> refused) {
+        List<Known> answer =
+                new ArrayList<>(ranked.stream().limit(query.limit()).toList());
+        List<Known> late = new ArrayList<>(answer);
+        late.removeIf(known -> known.verified || known.spent || refused.contains(known.sensor.id()));
+        if (!takesOnlyReadings(query) || (late.size() == 1 && late.getFirst().probability >= 0.99f)) {
+            return answer;
         }
-        return takesOnlyReadings(query) && !known.verified && !known.spent ? 1 : 0;
+        for (Known next :
+                ranked.stream().skip(query.limit()).limit(query.limit() + 20L).toList()) {
+            if (next.verified && !late.isEmpty()) {
+                answer.remove(late.removeLast());
+                answer.add(next);
+            }
+        }
+        return answer;
     }
 
     private static boolean matches(Query query, Known known) {
@@ -328,7 +372,7 @@ class BruteForceTest {
                                 .withWaitMillis(0)
                                 .withMaxAgeSeconds(query.maxAgeSeconds()))
                 .rows();
-        List<String> spent = takesOnlyReadings(query) ? spent(query) : List.of();
+        Set<String> spent = takesOnlyReadings(query) ? spent(query) : Set.of();
         List<String> fresh = IntStream.range(0, any.size())
                 .filter(row -> any.label(row) == Label.VERIFIED_MATCH)
                 .mapToObj(any::id)
@@ -350,7 +394,7 @@ class BruteForceTest {
                 .toList();
     }
 
-    private List<String> spent(Query query) {
+    private Set<String> spent(Query query) {
         Rows rows = cluster.search(
                         server,
                         Query.of(KIND, Area.EVERYWHERE, query.range(), Mode.RELIABLE)
@@ -358,10 +402,14 @@ class BruteForceTest {
                                 .withThresholds(1, 0)
                                 .withMaxAgeSeconds(query.maxAgeSeconds()))
                 .rows();
+        return uncheckedForBudget(rows);
+    }
+
+    private static Set<String> uncheckedForBudget(Rows rows) {
         return IntStream.range(0, rows.size())
                 .filter(row -> rows.label(row) == Label.UNCHECKED && rows.reason(row) == Reason.BUDGET)
                 .mapToObj(rows::id)
-                .toList();
+                .collect(Collectors.toSet());
     }
 
     private static boolean contains(Area area, Sensor sensor) {
