@@ -21,6 +21,7 @@ import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Armed stock CoAP docks have their budgets lowered from 30, while an app verifies them all the time. Each report takes five
@@ -96,7 +97,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
 
     @Test
     void shouldKeepEveryBudgetThatHasRoomForTheOldArmWhileItsGatewayCannotBeTold() {
-        addDocks(16, 29, _ -> true);
+        addDocks(11, 29, _ -> true);
 
         lowerBudgets(Duration.ofMinutes(45));
 
@@ -158,6 +159,16 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
 
         assertThat(docks.values())
                 .allSatisfy(dock -> assertThat(dock.mostInAnHour()).as(dock.id).isBetween(1L, TRIES + 1L));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A device that hears nothing cannot be kept from trying: journal/bugs/lowered-budget.md",
+            withExceptions = AssertionError.class)
+    void shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport() {
+        new Dock(4, 600_000, 1);
+        lowerBudgets(Duration.ZERO);
+        assertBudgetsAreKept();
     }
 
     @Test
