@@ -11,10 +11,12 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Names;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.Accounts;
 import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.ShardLeader;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -48,6 +50,7 @@ final class ContactPipeline {
     private final Waiters waiters;
     private final GatewayLinks links;
     private final Settlement settlement;
+    private final Rests rests = new Rests();
     private final Set<String> uncommitted = new HashSet<>();
     private Contacts.Builder nextEntry = Contacts.newBuilder();
     private ShardState state;
@@ -79,7 +82,7 @@ final class ContactPipeline {
         this.port = port;
         this.topology = topology;
         this.links = new GatewayLinks(term.id(), port, inbox, topology, clock);
-        this.settlement = new Settlement(links, close -> nextEntry.addCloses(close));
+        this.settlement = new Settlement(links, this::addClose);
         this.dates = new DateWatch(clock, state);
         this.waiters = new Waiters(loop);
         port.listen(term.id(), report -> inbox.offer(report, monotonicMillis()));
@@ -132,6 +135,7 @@ final class ContactPipeline {
         }
         nowMillis = monotonicMillis();
         tickMillis = term.tickMillis();
+        rests.endThoseOver(nowMillis);
         links.followMetadata(nowMillis);
         inbox.drain(arrival -> hear(arrival.report(), Math.min(arrival.atMillis(), nowMillis)));
         return true;
@@ -154,6 +158,20 @@ final class ContactPipeline {
                 nextEntry.addCrossings(arms.crossing(link.id(), crossing, madeWallMillis));
             }
         }
+    }
+
+    private void addClose(Close.Builder close) {
+        nextEntry.addCloses(close);
+        switch (close.getEnding()) {
+            case ENDING_READING, ENDING_STALE_READING, ENDING_OUT_OF_SERVICE -> rests.begin(close.getId(), nowMillis);
+            default -> {}
+        }
+    }
+
+    /** Whether the sensor may have answered a moment ago, here or in the shard that it has come from. */
+    boolean hasJustAnswered(int slot) {
+        SensorTable table = state.contents().table();
+        return table.fullAtMillis(slot) > tickMillis && rests.includes(table.id(slot));
     }
 
     boolean isFull() {
@@ -272,6 +290,7 @@ final class ContactPipeline {
         if (entry.getChargesCount() + entry.getCrossingsCount() > 0) {
             dates.noteDating();
         }
+        Accounts.arrivedJustAfterAContact(state, Rests.MILLIS).forEach(id -> rests.begin(id, nowMillis));
         term.commit(entry, tickMillis, state.contents().table().change())
                 .whenComplete((seqs, failure) -> transmit(charges, failure == null ? seqs : List.of()));
     }

@@ -54,7 +54,7 @@ final class SensorReads implements Reads {
         if (table.has(slot, SensorTable.CHARGED)) {
             return pipeline.expectsOutcome(id) ? null : Reason.NO_REPLY;
         }
-        if (isResting(slot)) {
+        if (isResting(slot) || pipeline.hasJustAnswered(slot)) {
             return Reason.BUDGET;
         }
         askingApp = app;
@@ -81,7 +81,8 @@ final class SensorReads implements Reads {
     private boolean mayContact(int slot) {
         return !table.has(slot, SensorTable.PAUSED)
                 && Ledger.allows(table.fullAtMillis(slot), pipeline.tickMillis())
-                && !isResting(slot);
+                && !isResting(slot)
+                && !pipeline.hasJustAnswered(slot);
     }
 
     boolean isResting(int slot) {

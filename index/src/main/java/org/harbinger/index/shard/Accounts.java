@@ -1,6 +1,9 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
@@ -68,6 +71,15 @@ public final class Accounts {
                 LostLedgers.renumber(state, slot, seqFloor, keepsReadings);
             });
         }
+    }
+
+    /** The sensors whose ledgers have just arrived, soon allow a read, and owe enough to have paid for one within that time. */
+    public static Stream<String> arrivedJustAfterAContact(ShardState state, long withinMillis) {
+        long leastMillis = Ledger.afterContact(0, 0, Sensor.MAX_READS_PER_HOUR) - withinMillis;
+        return state.unanchored.entrySet().stream()
+                .filter(waiting -> waiting.getValue().debtMillis() > leastMillis
+                        && Ledger.allows(waiting.getValue().debtMillis(), withinMillis))
+                .map(Map.Entry::getKey);
     }
 
     private static void anchor(ShardState state, long seenChange) {

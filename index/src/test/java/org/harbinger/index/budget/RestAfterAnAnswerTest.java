@@ -1,0 +1,65 @@
+package org.harbinger.index.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio.Reply;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An app verifies a sensor all the time. Whatever follows an answer, the next read waits five seconds, and little longer. */
+class RestAfterAnAnswerTest {
+    private final TestCluster cluster = new TestCluster(1, 1);
+    private final Sensor sensor = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
+
+    @Test
+    void thatBroughtAStoredSample() {
+        cluster.reply = Reply.aged(7, 60_000);
+        readOnce();
+
+        assertThatItRests(sensor);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bike-dock, 51.504, false",
+        "bike-dock, 51.5, true",
+        "air-monitor, 51.5, false",
+        "air-monitor, 51.5, true"
+    })
+    void throughAWrite(String kind, double lat, boolean removedFirst) {
+        readOnce();
+        if (removedFirst) {
+            cluster.await(cluster.registry().delete("d"));
+        }
+        Sensor changed = Sensor.of("d", kind, "north", lat, -0.12);
+        cluster.await(cluster.registry().put(changed));
+
+        assertThatItRests(changed);
+    }
+
+    private void readOnce() {
+        cluster.await(cluster.registry().put(sensor));
+        demandUntil(1, sensor);
+    }
+
+    private void assertThatItRests(Sensor now) {
+        List<TestCluster.Transmission> reads = demandUntil(2, now);
+        assertThat(Duration.ofNanos(reads.get(1).nanos() - reads.get(0).nanos()))
+                .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(8));
+    }
+
+    private List<TestCluster.Transmission> demandUntil(int reads, Sensor now) {
+        for (int step = 0;
+                step < 100 && cluster.transmissions.getOrDefault("d", List.of()).size() < reads;
+                step++) {
+            cluster.demand(now);
+            cluster.sim.runFor(Duration.ofMillis(200));
+        }
+        return cluster.transmissions.get("d");
+    }
+}
