@@ -28,6 +28,8 @@ final class GeoJsonReader {
     /** An array in {@code coordinates}, whose type may come after it. It is either a position or a list of arrays. */
     private record Nested(Area.@Nullable Point position, List<Nested> items) {}
 
+    private static final Nested EMPTY = new Nested(null, List.of());
+
     private final JsonParser in;
     private final List<PolygonArea.Polygon> polygons = new ArrayList<>();
     private final List<List<Area.Point>> lines = new ArrayList<>();
@@ -48,7 +50,7 @@ final class GeoJsonReader {
             }
             switch (name) {
                 case "type" -> type = in.skipChildren().getValueAsString("");
-                case "coordinates" -> coordinates = readCoordinates();
+                case "coordinates" -> coordinates = readCoordinates(true);
                 case "geometry" -> readObject();
                 case "features", "geometries" -> readObjects(name);
                 case "crs" -> requireDegrees();
@@ -82,15 +84,19 @@ final class GeoJsonReader {
         }
     }
 
-    private Nested readCoordinates() {
+    /** Only a whole geometry may be empty, which RFC 7946 (3.1) lets a reader take for none. */
+    private Nested readCoordinates(boolean mayBeEmpty) {
         Refusal.require(in.hasToken(JsonToken.START_ARRAY), GEOMETRY, "has coordinates that are not lists of numbers");
         if (in.nextToken().isNumeric()) {
             return new Nested(readPosition(), List.of());
         }
-        Refusal.require(!in.hasToken(JsonToken.END_ARRAY), GEOMETRY, "has an empty list of coordinates");
+        if (in.hasToken(JsonToken.END_ARRAY)) {
+            Refusal.require(mayBeEmpty, GEOMETRY, "has an empty list of coordinates");
+            return EMPTY;
+        }
         List<Nested> items = new ArrayList<>();
         do {
-            items.add(readCoordinates());
+            items.add(readCoordinates(false));
         } while (in.nextToken() != JsonToken.END_ARRAY);
         return new Nested(null, items);
     }
@@ -107,6 +113,9 @@ final class GeoJsonReader {
     }
 
     private void add(String type, Nested coordinates) {
+        if (coordinates.equals(EMPTY)) {
+            return;
+        }
         switch (type) {
             case "Polygon" -> addPolygon(coordinates);
             case "MultiPolygon" -> itemsOf(coordinates).forEach(this::addPolygon);
@@ -159,11 +168,15 @@ final class GeoJsonReader {
         List<Area.Point> route = new ArrayList<>();
         for (List<Area.Point> line : lines) {
             Refusal.require(
-                    route.isEmpty() || route.get(route.size() - 1).equals(line.get(0)),
+                    route.isEmpty() || isOnePlace(route.get(route.size() - 1), line.get(0)),
                     GEOMETRY,
                     "has lines that make no single route: each must begin where the one before ends");
             route.addAll(line);
         }
         return Positions.of(route);
+    }
+
+    private static boolean isOnePlace(Area.Point one, Area.Point other) {
+        return one.lat() == other.lat() && (one.lon() - other.lon()) % 360 == 0;
     }
 }

@@ -71,6 +71,24 @@ class SearchBodyTest {
     }
 
     @Test
+    void legsMeetAtTheAntimeridian() {
+        String legs = "[[[179,0],[180,1]],[[-180,1],[-179,2]]]";
+        assertThat(parse("{'buffer_m':5,'intersects':{'type':'MultiLineString','coordinates':" + legs + "}}"))
+                .isEqualTo(RouteArea.of(Positions.ofLonLat(179, 0, 180, 1, -180, 1, -179, 2), 5));
+    }
+
+    @Test
+    void anEmptyGeometryIsSkipped() {
+        for (String type : List.of("Point", "LineString", "MultiLineString", "Polygon", "MultiPolygon")) {
+            String body = """
+                    {'intersects':{'type':'FeatureCollection','features':[
+                      {'geometry':{'type':'%s','coordinates':[]}},
+                      {'geometry':{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,1],[0,0]]]}}]}}""";
+            assertThat(parse(body.formatted(type))).isEqualTo(PolygonArea.of(TRIANGLE));
+        }
+    }
+
+    @Test
     void readingStopsAtTheFirstPointBeyondTheLimit() {
         String start = "{'buffer_m':5,'intersects':{'type':'LineString','coordinates':[" + "[0,0],".repeat(9_999);
         assertThat(parse(start + "[1,1]]}}")).isInstanceOf(RouteArea.class);
@@ -88,7 +106,8 @@ class SearchBodyTest {
             {'intersects':{'type':'Point','coordinates':[0,0]}}                      | intersects has a Point
             {'intersects':{'type':'Circle','coordinates':[0,0]}}                     | intersects has the type
             {'intersects':{'type':'Polygon'}}                                        | intersects has a geometry with no
-            {'intersects':{'type':'Polygon','coordinates':[]}}                       | intersects has an empty list
+            {'intersects':{'type':'Polygon','coordinates':[]}}                       | intersects must hold a GeoJSON
+            {'intersects':{'type':'Polygon','coordinates':[[]]}}                     | intersects has an empty list
             {'intersects':{'type':'Polygon','coordinates':[[0,0],[1,0],[0,1]]}}      | intersects has coordinates with too
             {'intersects':{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,0]]]}}    | intersects has a ring of fewer
             {'intersects':{'type':'Polygon','coordinates':[[[0,0],[1,0],[1,1],[0,1]]]}} | intersects has a ring that is not

@@ -17,8 +17,12 @@ final class LineIndex {
     static final double PIECE_DEGREES = 0.005;
     static final int BYTES_PER_PIECE = 5 * Double.BYTES;
 
-    /** Pieces whose distances differ by less are equally near, as when a route comes back the way that it went. */
-    private static final double TIE_METERS = 1e-6;
+    /** Two passes along one street are cut into different chords, and each may stray by 2 cm. */
+    private static final double TIE_METERS = 0.04;
+
+    private static final double ROUNDING_METERS = 1e-6;
+
+    private static final int NONE = Integer.MAX_VALUE;
 
     private final double[] xs;
     private final double[] ys;
@@ -89,39 +93,48 @@ final class LineIndex {
 
     /** Whether a piece that lies at least partly between two distances along the line comes within {@code meters} of a place. */
     boolean passesWithin(double meters, double lat, double lon, double fromMeters, double toMeters) {
-        return passesWithin(chordOf(meters), inSpace(lat, lon), fromMeters, toMeters, 0, last());
+        return firstWithin(chordOf(meters), inSpace(lat, lon), fromMeters, toMeters, 0, last()) != NONE;
     }
 
-    private boolean passesWithin(double meters, S2Point point, double fromMeters, double toMeters, int from, int to) {
+    private int firstWithin(double meters, S2Point point, double fromMeters, double toMeters, int from, int to) {
         if (alongMeters[to] < fromMeters || alongMeters[from] > toMeters || leastMeters(point, from, to) > meters) {
-            return false;
+            return NONE;
+        }
+        if (to - from == 1) {
+            return from;
         }
         int middle = (from + to) >>> 1;
-        return to - from == 1
-                || passesWithin(meters, point, fromMeters, toMeters, from, middle)
-                || passesWithin(meters, point, fromMeters, toMeters, middle, to);
+        int early = firstWithin(meters, point, fromMeters, toMeters, from, middle);
+        return early != NONE ? early : firstWithin(meters, point, fromMeters, toMeters, middle, to);
     }
 
     /**
-     * How far along the line its nearest point to a place is, or -1 if none is within {@code meters} of the place. Of points
+     * How far along the line its nearest point to a place is, or -1 if none is within {@code meters} of the place. Of passes
      * that are equally near, it takes the first.
      */
     double alongMeters(double lat, double lon, double meters) {
         Nearest nearest = new Nearest(inSpace(lat, lon), chordOf(meters));
         nearest.search(0, last(), leastMeters(nearest.point, 0, last()));
-        int piece = nearest.piece;
-        if (piece == Nearest.NONE) {
+        if (nearest.piece == NONE) {
             return -1;
+        }
+        double tiedMeters = Math.min(nearest.meters + TIE_METERS, chordOf(meters));
+        int piece = Math.min(nearest.piece, firstWithin(tiedMeters, nearest.point, 0, lengthMeters(), 0, last()));
+        while (piece < nearest.piece && isStillApproaching(nearest.point, piece)) {
+            piece++;
         }
         double start = alongMeters[piece];
         double end = alongMeters[piece + 1];
         return Math.min(end, start + shareOfChord(nearest.point, piece, piece + 1) * (end - start));
     }
 
+    /** Whether no point of a piece is nearer than its end. */
+    private boolean isStillApproaching(S2Point point, int piece) {
+        return alongMeters[piece] == alongMeters[piece + 1] || shareOfChord(point, piece, piece + 1) == 1;
+    }
+
     /** A branch-and-bound search, which tries the more promising half of each node first. */
     private final class Nearest {
-        static final int NONE = Integer.MAX_VALUE;
-
         final S2Point point;
         double meters;
         int piece = NONE;
@@ -132,7 +145,7 @@ final class LineIndex {
         }
 
         void search(int from, int to, double leastMeters) {
-            if (leastMeters > meters + (from < piece ? TIE_METERS : -TIE_METERS)) {
+            if (leastMeters > meters + (piece == NONE ? ROUNDING_METERS : -ROUNDING_METERS)) {
                 return;
             }
             if (to - from == 1) {

@@ -149,6 +149,19 @@ class DrawnShapesTest {
     }
 
     @Test
+    void theFirstPassCountsThoughTheWayBackHasOtherPoints() {
+        Shape there = Shape.of(RouteArea.of(Positions.ofLonLat(4, 52, 4.02, 52), 500));
+        Shape andBack = Shape.of(RouteArea.of(Positions.ofLonLat(4, 52, 4.02, 52, 4.013, 52, 4.0005, 52), 500));
+        for (double lat : List.of(51.997, 51.9999, 52.0001, 52.003)) {
+            for (int i = 1; i < 1_000; i++) {
+                double lon = 4 + i * 0.00002;
+                assertThat(there.measure(lat, lon)).isCloseTo(there.measure(52, lon), within(0.05));
+                assertThat(andBack.measure(lat, lon)).isCloseTo(there.measure(lat, lon), within(0.05));
+            }
+        }
+    }
+
+    @Test
     void aBufferGrowsAPolygonAndShrinksItsHoles() {
         Positions hole = Positions.ofLonLat(0.4, 0.4, 0.6, 0.4, 0.6, 0.6, 0.4, 0.6, 0.4, 0.4);
         PolygonArea area = new PolygonArea(PolygonArea.of(SQUARE, hole).polygons(), 1_000);
