@@ -96,3 +96,11 @@ test("no sequence number goes back, in whatever order requests end", () => {
     }
   }
 });
+
+test("a later reading that may be a push does not verify", () => {
+  const delivery = new Delivery();
+  const slow = delivery.begin();
+  delivery.deliver(delivery.begin(), QUERY, answer([dock(8, 19, { label: "predicted-match" })]));
+  const [shown] = delivery.deliver(slow, QUERY, answer([dock(7, 9)])).candidates;
+  assert.deepEqual([shown.reading?.value, shown.label], [19, "unchecked"]);
+});

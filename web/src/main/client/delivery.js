@@ -12,7 +12,7 @@ const MOST_SENSORS_A_WATCH = 10_000;
 export class Delivery {
   /** @type {Set<number>} */
   #underWay = new Set();
-  /** @type {Map<string, {reading: Reading, kind: string, lat?: number, lon?: number, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
+  /** @type {Map<string, {reading: Reading, verified: boolean, kind: string, lat?: number, lon?: number, lastTicket: number}>} By sensor, in the order of `lastTicket`. */
   #shown = new Map();
   #lastTicket = 0;
   #forgottenThroughTicket = 0;
@@ -100,13 +100,21 @@ export class Delivery {
       withholdReading(candidate);
     } else if (!before || before.reading.seq < reading.seq) {
       this.#shown.delete(id);
-      this.#shown.set(id, { reading: { ...reading }, kind: query.kind, lat, lon, lastTicket: this.#lastTicket });
+      const verified = candidate.label === "verified-match";
+      this.#shown.set(id, {
+        reading: { ...reading },
+        verified,
+        kind: query.kind,
+        lat,
+        lon,
+        lastTicket: this.#lastTicket,
+      });
     } else if (before.reading.seq > reading.seq) {
       const samePlace = lat !== undefined && lon !== undefined && before.lat === lat && before.lon === lon;
       if (!samePlace || before.kind !== query.kind) return withholdReading(candidate);
-      // The later reading is younger, so it verifies the row for at least as long, if it matches.
+      // A later reading that verified is younger, so it lasts at least as long. Any other may be a push.
       candidate.reading = { ...before.reading };
-      if (!inRange(query, before.reading.value)) delete candidate.verified_until_ms;
+      if (!before.verified || !inRange(query, before.reading.value)) delete candidate.verified_until_ms;
     }
   }
 }

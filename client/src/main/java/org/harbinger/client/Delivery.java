@@ -28,7 +28,7 @@ public final class Delivery {
     private static final int MAX_REMEMBERED = 250_000;
 
     /** {@code lastTicket} is the last request that began before this reading was shown. */
-    private record Shown(Reading reading, String kind, double lat, double lon, long lastTicket) {
+    private record Shown(Reading reading, boolean verified, String kind, double lat, double lon, long lastTicket) {
         /** False if either answer left out the place, which then reads as NaN. */
         boolean belongsTo(Query query, Rows rows, int row) {
             return kind.equals(query.kind()) && lat == rows.lat(row) && lon == rows.lon(row);
@@ -122,15 +122,16 @@ public final class Delivery {
             withholdReading(rows, row, nowNanos);
         } else if (before == null || before.reading().seq() < rows.seq(row)) {
             Reading reading = new Reading(rows.value(row), rows.seq(row), rows.takenAtMillis(row));
+            boolean verified = rows.label(row) == Label.VERIFIED_MATCH;
             shown.remove(id);
-            shown.put(id, new Shown(reading, query.kind(), rows.lat(row), rows.lon(row), lastTicket));
+            shown.put(id, new Shown(reading, verified, query.kind(), rows.lat(row), rows.lon(row), lastTicket));
         } else if (before.reading().seq() > rows.seq(row) && !before.belongsTo(query, rows, row)) {
             withholdReading(rows, row, nowNanos);
         } else if (before.reading().seq() > rows.seq(row)) {
-            // The later reading is younger, so it verifies the row for at least as long, if it matches.
+            // A later reading that verified is younger, so it lasts at least as long. Any other may be a push.
             Reading later = before.reading();
             rows.setReading(row, later.value(), later.seq(), later.takenAtMillis());
-            if (!query.range().contains(later.value())) {
+            if (!before.verified() || !query.range().contains(later.value())) {
                 rows.setVerifiedUntilNanos(row, nowNanos);
             }
         }

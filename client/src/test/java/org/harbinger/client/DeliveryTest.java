@@ -52,6 +52,19 @@ class DeliveryTest {
         assertThat(overtaken.counts()).isEqualTo(overtaken.rows().counts());
     }
 
+    @Test
+    void aLaterReadingThatMayBeAPushDoesNotVerify() {
+        long slow = delivery.begin();
+        Answer pushed = verified(19, 2);
+        pushed.rows().setLabel(0, Label.PREDICTED_MATCH);
+        delivery.deliver(delivery.begin(), QUERY, answerOf(pushed.rows()), () -> 0);
+
+        Answer overtaken = delivery.deliver(slow, QUERY, verified(7, 1), () -> 0);
+
+        assertThat(overtaken.rows().reading(0)).isEqualTo(new Reading(19, 2, 0));
+        assertThat(overtaken.rows().label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
     @ParameterizedTest
     @CsvSource({"bike-dock, 0, 1", "air-monitor, 0, 0", "bike-dock, NaN, NaN"})
     void anOvertakenAnswerShowsNoReadingFromAnotherKindOrPlace(String laterKind, double earlierLat, double laterLat) {
