@@ -30,6 +30,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     /** HTTP reaches no arm that a device took over CoAP, whose endpoints are odd. */
     private static final long HTTP_ENDPOINT = 2;
 
+    /** For a thread to start and a connection to open. With only slow devices, it leaves the two thirds of the rate that shards plan for. */
+    private static final long SEND_DELAY_MILLIS = 500;
+
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
     private static final Reply UNLISTED = new Reply(Result.RESULT_UNKNOWN_SENSOR, 0, OptionalLong.empty());
 
@@ -142,6 +145,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     @Override
     public long endpoint(String sensor) {
         return endpoints.getOrDefault(sensor, 0L);
+    }
+
+    @Override
+    public long sendDelayMillis() {
+        return SEND_DELAY_MILLIS;
     }
 
     @Override

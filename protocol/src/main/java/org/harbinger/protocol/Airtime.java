@@ -1,11 +1,11 @@
 package org.harbinger.protocol;
 
-import java.util.ArrayDeque;
+import java.util.PriorityQueue;
 
 /** A gateway's capacity as a sliding window of about a second: bursts pass at once, and no window is ever overfull. */
 final class Airtime {
-    /** The transmissions of the last window, oldest first. They still count after a change of rate. */
-    private final ArrayDeque<Long> sentNanos = new ArrayDeque<>();
+    /** The latest that each transmission of the last window can have left. They still count after a change of rate. */
+    private final PriorityQueue<Long> sentNanos = new PriorityQueue<>();
 
     private final double mostReadsPerSecond;
     private int readsPerWindow;
@@ -30,13 +30,21 @@ final class Airtime {
     /** How long until the next transmission is allowed; zero if it is now. */
     long waitNanos(long nowNanos) {
         while (!sentNanos.isEmpty()
-                && (sentNanos.size() > readsPerWindow || nowNanos - sentNanos.getFirst() >= windowNanos)) {
-            sentNanos.removeFirst();
+                && (sentNanos.size() > readsPerWindow || nowNanos - sentNanos.element() >= windowNanos)) {
+            sentNanos.remove();
         }
-        return sentNanos.size() < readsPerWindow ? 0 : windowNanos - (nowNanos - sentNanos.getFirst());
+        return sentNanos.size() < readsPerWindow ? 0 : windowNanos - (nowNanos - sentNanos.element());
     }
 
-    void use(long nowNanos) {
-        sentNanos.addLast(nowNanos);
+    /** Counts a transmission that will have left by then. */
+    void use(long latestNanos) {
+        sentNanos.add(latestNanos);
+    }
+
+    /** That transmission has left by now. */
+    void left(long latestNanos, long nowNanos) {
+        if (nowNanos < latestNanos && sentNanos.remove(latestNanos)) {
+            sentNanos.add(nowNanos);
+        }
     }
 }

@@ -42,6 +42,11 @@ public interface Radio {
         return 0;
     }
 
+    /** How long a request may take to leave. Unless it ends sooner, its airtime counts from then, lest the next ones catch up. */
+    default long sendDelayMillis() {
+        return 0;
+    }
+
     /** For how long a sensor may repeat a report without saying that it has grown older. */
     default long repeatSpanMillis() {
         return 0;

@@ -319,8 +319,12 @@ public final class Relay implements Receiver {
             report(job, unsent(Result.RESULT_EXPIRED));
             return;
         }
-        airtime.use(clock.monotonicNanos());
-        Consumer<Radio.Reply> done = reply -> loop.execute(() -> report(job, reply));
+        long latestNanos = clock.monotonicNanos() + radio.sendDelayMillis() * 1_000_000;
+        airtime.use(latestNanos);
+        Consumer<Radio.Reply> done = reply -> loop.execute(() -> {
+            airtime.left(latestNanos, clock.monotonicNanos());
+            report(job, reply);
+        });
         if (job.probe.hasArm()) {
             watchForStalls();
             arms.sending(job.probe, nowMillis());

@@ -2,8 +2,10 @@ package org.harbinger.index.gateways;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
@@ -12,18 +14,35 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio;
+import org.harbinger.sim.Simulation;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A gateway that could transmit 1,000 times a second is registered for fewer, and serves many shards of three kinds. */
 class RegisteredRateTest {
     private static final List<String> KINDS = List.of("bike-dock", "air-monitor", "river-gauge");
 
+    private record SlowToSend(Radio radio, Simulation sim, Random random, long sendDelayMillis) implements Radio {
+        @Override
+        public boolean reaches(String sensor) {
+            return true;
+        }
+
+        @Override
+        public void transmit(String sensor, long seq, Consumer<Reply> done) {
+            sim.after(Duration.ofMillis(random.nextLong(sendDelayMillis + 1)), () -> radio.transmit(sensor, seq, done));
+        }
+    }
+
     @ParameterizedTest
-    @ValueSource(doubles = {0.25, 2, 20})
-    void shouldNeverTransmitFasterThanItIsRegisteredFor(double rate) {
+    @CsvSource({"0.25, 0", "2, 0", "20, 0", "20, 400"})
+    void shouldNeverTransmitFasterThanItIsRegisteredFor(double rate, int sendDelayMillis) {
         TestCluster cluster = new TestCluster(1, 1);
         Random random = new Random(1);
+        cluster.radios = host -> new SlowToSend(cluster.plainRadio(host), cluster.sim, random, sendDelayMillis);
+        cluster.gateway("north").crash();
+        cluster.startGateway("north");
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", rate, false))));
         cluster.await(cluster.registry()
                 .putAll(IntStream.range(0, 600)
