@@ -24,6 +24,9 @@ public final class LostLedgers {
     /** More charges than a sensor could have had in entries that were lost: four years' worth, or six weeks' with arms. */
     public static final long LOST_CHARGES = 1 << 20;
 
+    /** No gateway has it, so an arm that is filed under it is abandoned at its next probe. */
+    private static final long UNKNOWN_ENDPOINT = 4;
+
     private LostLedgers() {}
 
     /** A tombstone from before the last recovery or restore may have been followed by a life that was lost. */
@@ -89,7 +92,11 @@ public final class LostLedgers {
         if (saved.armBudget() > sensor.getReadsPerHour()) {
             debtMillis = Math.max(debtMillis, Ledger.afterQuietHour(0));
             if (!reporting.hasOrigin()) {
-                reporting.getOriginBuilder().setGateway(sensor.getGateway()).setBudget(saved.armBudget());
+                reporting
+                        .getOriginBuilder()
+                        .setGateway(sensor.getGateway())
+                        .setBudget(saved.armBudget())
+                        .setEndpoint(UNKNOWN_ENDPOINT);
             }
         }
         carried.setDebtMs(debtMillis);

@@ -7,10 +7,12 @@ import java.util.List;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Liabilities;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.protocol.Relay;
 import org.harbinger.runtime.Host;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,25 @@ class ArmReserveTest {
                         ? backup()
                         : new BackedUp(sensor.withReports(true), null, 0, false, ByteString.EMPTY));
         restartGatewayAt(3);
+
+        assertThatABusyHourLeavesRoomForAReport();
+    }
+
+    @Test
+    void throughARestoreThatKnowsOnlyTheArmsBudget() {
+        arm();
+        Sensor lowered = sensor.withDevice("", 29).withReports(true);
+        restoreAnew(new BackedUp(
+                lowered,
+                null,
+                0,
+                false,
+                ByteString.EMPTY,
+                false,
+                new Liabilities(30, 0, false, 0),
+                LocationEpoch.getDefaultInstance()));
+        restartGatewayAt(3);
+        cluster.runSeconds(3_700);
 
         assertThatABusyHourLeavesRoomForAReport();
     }
