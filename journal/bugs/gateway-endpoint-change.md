@@ -16,7 +16,7 @@ An outcome under another endpoint abandons the arm, and the ledger pays at once 
 | One endpoint in the gateway's status | It misses a URL, and the address differs from device to device |
 
 **What it cannot see.** A change in an address translator between the two; and a change after an arm whose endpoint never reached the log, as one from an earlier release, a lost ledger, or a first arm whose
-outcome died with the gateway. Those arms are covered from their next read on.
+outcome died with the gateway. Those arms are covered from their next read on. [A later change](../proof-that-an-arm-ended.md) covers the last two from the start.
 
 **Test.** `GatewayEndpointTest` gives 30 reads beside a live arm without the fix, and at most 25 with it. `ObserveTest` holds what the endpoint changes with; no test changes the source address.
 Its expected failure asked the gateway alone to withhold the confirmation, which it cannot know to do. These two replace it, and hold the budget that it was about.

@@ -42,5 +42,9 @@ unless it reported. Withholding the acknowledgement until the device confirms wo
 So what was wrong was to show the new budget as if it held. A sensor's state now has `budget_pending` until the old arm has ended, `sensors budget` says so, and the guarantee states these three limits.
 `shouldShowABudgetAsPendingUntilEvenTheSmallestIsKept` replaces the expected failure: budgets of 1 to 5 are pending at once, stop being so, and are kept from then on. The burn still counts an edited sensor's reports only from its next probe, since it lowers budgets to 1.
 
+**Tried again.** [The lease on arms](../proof-that-an-arm-ended.md) removed the table's last row: `shouldKeepEveryBudgetThatHasRoomForTheOldArmWhileItsGatewayCannotBeTold` now holds from 11. The first row cannot be removed, since the five tries need nothing from us.
+Refusing the lower budget until the arm has ended would make the promise true in words, but leave the device at 30 meanwhile, which is worse for its battery. So this is a known issue again, and
+`shouldKeepABudgetThatIsSmallerThanTheTriesOfOneReport` is back, as an expected failure that counts every contact.
+
 **Cost.** After its budget is lowered, an armed sensor goes unread for up to an hour, and again after each probe that fails to end the old arm. From 30 to 29 nothing is added.
 A sensor with `reports` and a budget under 29 pays the same once after its arm's origin is lost, as in a restore or an upgrade from a release that kept none. If its gateway cannot arm, no probe ends that, and it pays at each read until its budget is 29 or more.

@@ -1,0 +1,11 @@
+# A stored sample was read again at once
+
+**Who found it.** An independent check of 0.3.0, with `lab/bugs/writes/stored_sample_read_twice.py`.
+
+**How it showed.** A dock that answered with a minute-old sample was read two or three times in a second.
+
+**Cause.** The rest counted from the sample's date.
+
+**Fix.** The rest counts from [when the answer is heard](read-again-after-move.md). A new leader does not know of it, so a change of leader within those 5 s can still waste one read.
+
+**Test.** `RestAfterAnAnswerTest.thatBroughtAStoredSample`.
