@@ -32,8 +32,11 @@ public interface Roster {
         /** Whether a recovery rested on a token that had been replaced, or on folders that no longer belonged to the cluster. */
         boolean isVoid(Fork recovery);
 
-        /** Hears that this server has stopped because of a rival, just before its replicas go back behind their gates. */
-        void noteRival();
+        /** The other servers from which a recovery could force the metadata, its voters first. */
+        List<Holder> possibleSurvivors();
+
+        /** Hears that another history may be the true one, just before this server's replicas go back behind their gates. */
+        void doubtOwnHistory();
     }
 
     /**

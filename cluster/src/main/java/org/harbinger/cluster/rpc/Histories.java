@@ -108,7 +108,7 @@ final class Histories {
         boolean isWrittenOff = isLeftBehind || epochs.writtenOffAt(sender) > sharedEpoch;
         // Two histories may have written each other off. If both serve, the one that forked later stops.
         boolean mustStop = !isWrittenOff || (notice.getServes() && theirBranch.beganBefore(ownBranch));
-        rivals.meet(sender, frame.getFromAddress(), mustStop && !knowledge.hasRemoved(sender), knowledge);
+        rivals.meet(sender, frame.getFromAddress(), mustStop && !knowledge.hasRemoved(sender));
         return false;
     }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
@@ -58,6 +59,7 @@ public final class PeerAuthenticator implements Roster {
     private final OwnName own;
     private final Epochs epochs;
     private final Rivals rivals;
+    private final LongPause pause;
     private final Histories histories;
     private final Contests contests;
     private final VersionNegotiation versions;
@@ -88,12 +90,19 @@ public final class PeerAuthenticator implements Roster {
                 identity,
                 name,
                 epoch -> folder.setAside(epoch).thenCompose(_ -> forget.get()));
-        this.rivals = new Rivals(clock, folder::restartReplicas);
+        Runnable startAgain = () -> {
+            Objects.requireNonNull(knowledge).doubtOwnHistory();
+            var _ = folder.restartReplicas();
+        };
+        this.rivals = new Rivals(clock, startAgain);
+        this.pause = new LongPause(
+                clock, this::possibleSurvivors, other -> greet(other.server(), other.address(), List.of()), startAgain);
         this.histories = new Histories(identity, name, epochs, rivals);
         this.contests = new Contests(clock);
         this.versions = new VersionNegotiation(identity, config.versions());
         this.turn = new AtomicInteger(Long.hashCode(identity.folder()));
         host.loops().getFirst().repeat(ASK_PERIOD_NANOS, () -> {
+            pause.tick();
             rivals.toAskAgain().forEach((server, at) -> greet(server, at, List.of()));
             if (own.isWaiting()) {
                 own.informers().forEach((server, at) -> greet(server, at, List.of()));
@@ -178,7 +187,12 @@ public final class PeerAuthenticator implements Roster {
                 || !epochs.admits(sender.server(), frame.getEpoch())
                 || !(versions.admits(frame) || isNotice)) {
             if (mayAnswer) {
-                peer.send(notice(sender.server(), Notice.newBuilder()).toByteArray());
+                peer.send(notice(sender.server(), Notice.newBuilder().setAnswers(notice.getQuestion()))
+                        .toByteArray());
+            }
+            if (isNotice && rivals.names().contains(sender.server())) {
+                // No rival can write this server off, but neither can its leader vouch for it.
+                pause.hear(sender, notice.toBuilder().clearServes().build());
             }
             return false;
         }
@@ -197,6 +211,9 @@ public final class PeerAuthenticator implements Roster {
             contests.heard(sender.server());
             epochs.noteOwnWriteOff(frame.getToWrittenOff());
         }
+        if (holds && isNotice) {
+            pause.hear(sender, notice);
+        }
         if (holds ? notice.getWantsAnswer() : mayAnswer) {
             Notice.Builder answer =
                     holds ? Notice.newBuilder().setHolder(ServerIdentity.entry(holder)) : contest(sender, holder);
@@ -204,9 +221,16 @@ public final class PeerAuthenticator implements Roster {
                     .map(identity::holderOf)
                     .filter(Objects::nonNull)
                     .forEach(found -> answer.addFound(ServerIdentity.entry(found)));
-            peer.send(notice(sender.server(), answer).toByteArray());
+            peer.send(notice(sender.server(), answer.setAnswers(notice.getQuestion()))
+                    .toByteArray());
         }
-        return holds && !isNotice && isOpen();
+        return holds && !isNotice && isOpen() && !pause.isUnsure();
+    }
+
+    /** None until every server repeats a notice's question. */
+    private List<Holder> possibleSurvivors() {
+        Knowledge known = knowledge;
+        return known == null || !versions.has(ClusterVersion.SAFER_RULES) ? List.of() : known.possibleSurvivors();
     }
 
     private boolean sharesHistory(Holder sender, Frame frame, Notice notice) {
@@ -369,7 +393,9 @@ public final class PeerAuthenticator implements Roster {
 
     private Frame notice(String to, Notice.Builder notice) {
         Knowledge known = knowledge;
-        notice.setDisputes(rivals.isDisputed(to)).setServes(known != null && known.serves());
+        notice.setDisputes(rivals.isDisputed(to))
+                .setServes(known != null && known.serves() && !pause.isUnsure())
+                .setQuestion(pause.question());
         return sign(to).setKind(Frame.Kind.NOTICE)
                 .setPayload(notice.build().toByteString())
                 .build();

@@ -3,9 +3,6 @@ package org.harbinger.cluster.rpc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.harbinger.cluster.Roster.Knowledge;
 import org.harbinger.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +16,7 @@ final class Rivals {
     private static final Logger LOG = LoggerFactory.getLogger(Rivals.class);
     private static final Duration MEMORY = Duration.ofSeconds(10);
 
-    private final Supplier<CompletableFuture<Void>> restartReplicas;
+    private final Runnable restartReplicas;
     /** Each with whether this server knows its recovery to be void. */
     private final LatelyHeard<Boolean> all;
     /** Those that stop this server, with their addresses. */
@@ -27,7 +24,7 @@ final class Rivals {
 
     private volatile boolean stopped;
 
-    Rivals(Clock clock, Supplier<CompletableFuture<Void>> restartReplicas) {
+    Rivals(Clock clock, Runnable restartReplicas) {
         this.restartReplicas = restartReplicas;
         this.all = new LatelyHeard<>(clock, MEMORY);
         this.stopping = new LatelyHeard<>(clock, MEMORY);
@@ -54,7 +51,7 @@ final class Rivals {
         }
     }
 
-    synchronized void meet(String server, String address, boolean mustStop, Knowledge knowledge) {
+    synchronized void meet(String server, String address, boolean mustStop) {
         if (all.note(server, false)) {
             LOG.error("Ignoring server {}, which has another history of this cluster; see status.", server);
         }
@@ -64,8 +61,7 @@ final class Rivals {
         if (mustStop && !stopped) {
             LOG.error("This server takes part in nothing while {} runs, since that may have the true history.", server);
             stopped = true;
-            knowledge.noteRival();
-            var _ = restartReplicas.get();
+            restartReplicas.run();
         }
     }
 

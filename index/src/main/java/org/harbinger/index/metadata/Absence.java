@@ -33,7 +33,7 @@ public final class Absence {
     private final Optional<UptimeStamp> lastRan;
     private volatile boolean isLong = true;
     private volatile boolean excused;
-    /** The replica that this server had when it met a rival. Its being sound proves nothing. */
+    /** The replica that this server had at {@link #beginAgain}. Its being sound proves nothing. */
     private volatile WeakReference<@Nullable Group> doubted = new WeakReference<>(null);
 
     Absence(Host host, Replicas replicas) {
@@ -65,8 +65,8 @@ public final class Absence {
         excused = true;
     }
 
-    /** Another history has been heard of, so this server must be as careful as after a long stop. */
-    void noteRival() {
+    /** Another history may be the true one, so this server must be as careful as after a long stop. */
+    void beginAgain() {
         doubted = new WeakReference<>(replicas.local(Topology.METADATA_GROUP));
         isLong = true;
         excused = false;

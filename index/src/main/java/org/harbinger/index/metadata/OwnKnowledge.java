@@ -1,6 +1,8 @@
 package org.harbinger.index.metadata;
 
+import java.util.Comparator;
 import java.util.List;
+import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.wire.Fork;
 
@@ -36,7 +38,18 @@ record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch) im
     }
 
     @Override
-    public void noteRival() {
-        watch.absence().noteRival();
+    public List<Holder> possibleSurvivors() {
+        Topology known = metadata.topology();
+        List<String> voters = known.membersOf(Topology.METADATA_GROUP);
+        return MetadataHolders.of(known).stream()
+                .filter(server -> !server.name().equals(self))
+                .sorted(Comparator.comparing(server -> !voters.contains(server.name())))
+                .map(Server::holder)
+                .toList();
+    }
+
+    @Override
+    public void doubtOwnHistory() {
+        watch.absence().beginAgain();
     }
 }

@@ -72,6 +72,46 @@ class SuccessionTest {
         assertThat(sensorsReadAfter(5)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void shouldMakeLostServersWaitThatWereOnlyPaused(int paused) {
+        cluster.settle();
+        List<String> lost = cluster.running().subList(0, 4);
+        lost.subList(0, paused).forEach(server -> cluster.machine(server).pause());
+        lost.subList(paused, 4).forEach(server -> cluster.machine(server).crash());
+        cluster.sim.network().isolate(cluster.machine("s4")); // Or its frames would wait for them.
+        cluster.await(recover(lost, true));
+        cluster.machine("s4").losePower();
+        cluster.sim.network().heal();
+
+        lost.subList(0, paused).forEach(server -> cluster.machine(server).resume());
+        lost.subList(paused, 4).forEach(cluster::start);
+
+        CompletableFuture<?> write = cluster.registry().delete("d0");
+        for (int look = 0; look < 20; look++) {
+            assertThat(cluster.completeIds("s0")).isEmpty();
+            cluster.runSeconds(1);
+        }
+        cluster.refusal(write);
+        MetadataWaits.assertWaitsFor(cluster, "s4, which does not answer");
+        startAfter(cluster, List.of("s4"), 0);
+        cluster.settle();
+        cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnAtOnceAfterALongPauseOfAll() {
+        cluster.settle();
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).pause());
+        cluster.runSeconds(60);
+
+        all.forEach(server -> cluster.machine(server).resume());
+        cluster.runSeconds(2);
+
+        assertThat(cluster.completeIds("s0")).isPresent();
+    }
+
     @Test
     void shouldPauseNothingIfTheOperatorSaysAtOnceThatTheOldClusterHasStopped() {
         cluster.await(recover(lose(3), true));
