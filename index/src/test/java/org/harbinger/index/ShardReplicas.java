@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.util.List;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.shard.ShardMachine;
 
 /** Looks inside the servers of a {@link TestCluster}. */
@@ -11,10 +12,22 @@ public final class ShardReplicas {
     private ShardReplicas() {}
 
     public static List<Group> groups(TestCluster cluster, String server) {
+        return of(cluster, server).groups();
+    }
+
+    public static Replicas of(TestCluster cluster, String server) {
+        return (Replicas) part(cluster, server, "replicas");
+    }
+
+    public static MetadataCache metadata(TestCluster cluster, String server) {
+        return (MetadataCache) part(cluster, server, "metadata");
+    }
+
+    private static Object part(TestCluster cluster, String server, String name) {
         try {
-            Field replicas = IndexServer.class.getDeclaredField("replicas");
-            replicas.setAccessible(true);
-            return ((Replicas) replicas.get(cluster.node(server))).groups();
+            Field part = IndexServer.class.getDeclaredField(name);
+            part.setAccessible(true);
+            return part.get(cluster.node(server));
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(e.getMessage(), e);
         }

@@ -142,11 +142,16 @@ record KindRemoval(
                 : reopening(seen, name);
     }
 
-    /** A group that has left the metadata was retired by someone else, or never served. */
+    /** A group that has left the metadata was retired by someone else, or never served. A split's child can be retired only once it has its range. */
     private CompletableFuture<Void> retire(long group) {
         return writer.metadata().topology().group(group) == null
                 ? Futures.done()
-                : Futures.discard(shards.submit(group, Command.newBuilder().setDistrust(ShardMachine.RETIREMENT)));
+                : shards.submit(group, Command.newBuilder().setDistrust(ShardMachine.RETIREMENT))
+                        .thenAccept(applied -> {
+                            if (applied.getInfo().getToCell() == 0) {
+                                throw RetryDeadline.notYet("a shard of the kind is being split");
+                            }
+                        });
     }
 
     /** The groups that may have answered for the kind. */

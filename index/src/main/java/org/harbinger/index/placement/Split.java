@@ -202,14 +202,17 @@ public final class Split {
                 && part.getToCell() == whole.getToCell();
     }
 
-    /** Whether the metadata has promised a child a range that is not its parent's to give, which would make ranges overlap. */
+    /**
+     * Whether the metadata has promised a child a range that is not its parent's to give, which would make ranges overlap. Up to
+     * 0.3.0 a kind's deletion could also leave a child with no parent.
+     */
     private static boolean isMisplaced(Topology seen, long childId) {
         GroupEntry child = seen.group(childId);
-        GroupEntry parent = child == null ? null : seen.group(child.getShard().getParent());
-        return child != null
-                && parent != null
-                && child.getCreated()
-                && !isUpperPart(child.getShard(), parent.getShard());
+        if (child == null || !child.getCreated() || !isUnfinished(child)) {
+            return false;
+        }
+        GroupEntry parent = seen.group(child.getShard().getParent());
+        return parent == null || !isUpperPart(child.getShard(), parent.getShard());
     }
 
     /** Repeats a step until the copy that a replica makes for it in the background is ready. */
