@@ -932,7 +932,7 @@ components:
       required: [value, seq, taken_at]
       properties:
         value: {type: number}
-        seq: {type: integer, description: "The sequence number, which is higher for each later reading of the sensor"}
+        seq: {type: integer, format: int64, description: "The sequence number, which is higher for each later reading of the sensor"}
         taken_at: {type: string, format: date-time}
     Counts:
       type: object
@@ -996,7 +996,7 @@ components:
         reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
         device: {type: string, description: "Only if it shares a battery with other sensors"}
         attributes: {$ref: "#/components/schemas/Attributes"}
-        version: {type: integer}
+        version: {type: integer, format: int64}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
         budget_pending: {type: boolean, description: "Only if true: reads_per_hour was lowered, and the sensor has yet to confirm that its arm for the old budget has ended. Until then its own reports may exceed the new one."}
@@ -1048,6 +1048,7 @@ components:
       properties:
         sensors: {type: array, items: {$ref: "#/components/schemas/SensorState"}}
         next_cursor: {type: [string, "null"]}
+        complete: {type: boolean, description: "False if sensors may be missing: a recovery has lost some, or a recovery or a restore is unfinished"}
     PastHour:
       type: object
       required: [contacts, complete, armed]
@@ -1059,7 +1060,7 @@ components:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]
       properties:
-        seq: {type: integer}
+        seq: {type: integer, format: int64}
         at: {type: string, format: date-time}
         gateway: {type: string}
         purpose: {enum: [query, verify, ahead, audit, learn, sentinel, retry, renew, report]}
@@ -1077,7 +1078,7 @@ components:
       properties:
         id: {type: string}
         change: {enum: [created, updated, unchanged]}
-        version: {type: integer}
+        version: {type: integer, format: int64}
     PushedReading:
       type: object
       required: [id, taken_at]
@@ -1410,7 +1411,8 @@ components:
       type: object
       required: [highest_seq]
       properties:
-        highest_seq: {type: integer, description: "The highest sequence number in the backup"}
+        highest_seq: {type: integer, format: int64, description: "The highest sequence number in the backup"}
+        highest_version: {type: integer, format: int64, description: "The highest version of a sensor in the backup, if that is of another cluster. Versions then leap past all that it gave out."}
     Problem:
       type: object
       required: [type, title, status, detail]

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,6 +117,12 @@ public record SensorDraft(
     public SensorDraft checked() {
         Objects.requireNonNull(over(null)); // A sensor checks its own fields.
         return this;
+    }
+
+    /** Whether it takes any field from what is registered, or from the defaults. */
+    public boolean leavesFieldsOut() {
+        return Stream.of(name, capacity, readsPerHour, paused, outOfService, reports, attributes, device)
+                .anyMatch(Objects::isNull);
     }
 
     @Override

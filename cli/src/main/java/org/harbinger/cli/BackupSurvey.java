@@ -42,6 +42,7 @@ final class BackupSurvey {
 
     private final Set<String> kinds = new TreeSet<>();
     private long highestSeq;
+    private long highestVersion = 1;
 
     /**
      * Throws an {@link IllegalArgumentException} unless the file is sound.
@@ -71,6 +72,10 @@ final class BackupSurvey {
         return highestSeq;
     }
 
+    long highestVersion() {
+        return highestVersion;
+    }
+
     private static IllegalArgumentException damaged(Path file, Throwable cause) {
         String why = cause instanceof JacksonException json ? json.getOriginalMessage() : cause.getMessage();
         return new IllegalArgumentException(file + " is damaged, and nothing was restored: " + why, cause);
@@ -85,7 +90,9 @@ final class BackupSurvey {
         Sensor sensor = state.sensor();
         long seq = state.reading() == null ? 0 : state.reading().seq();
         Refusal.require(seq < Recoveries.MAX_SEQ, "seq", "must be under 2^52");
+        Refusal.require(state.version() < Recoveries.MAX_SEQ, "version", "must be under 2^52");
         highestSeq = Math.max(highestSeq, seq);
+        highestVersion = Math.max(highestVersion, state.version());
         if (!sensor.gateway().isEmpty()) {
             gateways.add(sensor.gateway());
         }

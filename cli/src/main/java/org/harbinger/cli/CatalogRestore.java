@@ -52,7 +52,7 @@ final class CatalogRestore {
     }
 
     /** Whether the backup is known to be of this very cluster. */
-    private boolean isOwn() {
+    boolean isOwn() {
         return !basis.cluster().isEmpty()
                 && basis.cluster().equals(head.origin().cluster());
     }

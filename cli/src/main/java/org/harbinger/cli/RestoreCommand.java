@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
@@ -117,8 +119,11 @@ final class RestoreCommand implements Runnable {
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
         catalog.warningAboutKeys().forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
-        steps.run(() -> operator.call("POST", "/v1/restores", Map.of("highest_seq", survey.highestSeq()))
-                .join());
+        Map<String, Long> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
+        if (!catalog.isOwn() && steps.run(() -> leapsVersions(operator))) {
+            highest.put("highest_version", survey.highestVersion());
+        }
+        steps.run(() -> operator.call("POST", "/v1/restores", highest).join());
         if (oldClusterStopped) {
             steps.run(catalog::takeOver).forEach(System.out::println);
         }
@@ -134,6 +139,11 @@ final class RestoreCommand implements Runnable {
                     missing.valueStream().map(JsonNode::asString).collect(Collectors.joining("\n")));
         }
         return added;
+    }
+
+    /** Until an upgrade from 0.3.0 is finalized, some servers may refuse the field. */
+    private static boolean leapsVersions(Operator operator) {
+        return operator.status().join().path("cluster_version").asInt() >= ClusterVersion.SAFER_RULES.number();
     }
 
     /** Says whether a restore was under way before: of that backup, if one is named. */

@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.harbinger.api.Refusal;
 import org.harbinger.client.Operator;
 import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ public final class Pages<T> implements Iterator<T> {
         underWay.add(CompletableFuture.supplyAsync(
                 () -> {
                     SensorState.Page page = fetch.page(part, cursor);
+                    if (Boolean.FALSE.equals(page.complete())) {
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "the cluster lacks sensors, or is being restored or recovered; see status");
+                    }
                     return new Done<>(part, page.nextCursor(), work.apply(page.sensors()));
                 },
                 Thread::startVirtualThread));

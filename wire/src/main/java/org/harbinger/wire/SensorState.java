@@ -45,6 +45,18 @@ public record SensorState(
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 
-    /** Some sensors, and the cursor of the next page if there is one. A page before the last may be empty. */
-    public record Page(List<SensorState> sensors, @Nullable String nextCursor) {}
+    /**
+     * Some sensors, and the cursor of the next page if there is one. A page before the last may be empty.
+     *
+     * @param complete false while a recovery or a restore is unfinished, or sensors are missing. Null from servers up to 0.3.0.
+     */
+    public record Page(
+            List<SensorState> sensors,
+            @Nullable String nextCursor,
+            @Nullable Boolean complete) {
+        /** One from a cluster that lacks no sensor. */
+        public Page(List<SensorState> sensors, @Nullable String nextCursor) {
+            this(sensors, nextCursor, true);
+        }
+    }
 }

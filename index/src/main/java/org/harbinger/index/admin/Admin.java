@@ -112,8 +112,15 @@ public interface Admin {
      * budget spent and numbers its readings above any that the backed-up cluster can have reached since.
      *
      * @param highestSeq the highest sequence number in the backup
+     * @param highestVersion the highest version of a sensor in it, if it is of another cluster; otherwise 0. By the restore's
+     *     end, every sensor's version is above any that that cluster can have given out.
      */
-    CompletableFuture<Void> beginRestore(long highestSeq);
+    CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion);
+
+    /** The same for a backup of this cluster. */
+    default CompletableFuture<Void> beginRestore(long highestSeq) {
+        return beginRestore(highestSeq, 0);
+    }
 
     /** Changes a kind that exists, in anything but its name and family. */
     CompletableFuture<Kind> changeKind(String name, UnaryOperator<Kind> change);

@@ -47,6 +47,7 @@ public final class MetadataAdmin implements Admin {
     private final Directory directory;
     private final MetadataWriter writer;
     private final Replicas replicas;
+    private final Announcer announcer;
     private final Restores restores;
     private final ShardNotices notices;
     private final Removals removals;
@@ -71,8 +72,8 @@ public final class MetadataAdmin implements Admin {
         this.directory = directory;
         this.writer = directory.metadataWriter();
         this.replicas = cluster.replicas();
-        Announcer announcer = new Announcer(host, metadata, watch);
-        this.restores = new Restores(host, metadata, shards, directory, announcer);
+        this.announcer = new Announcer(host, metadata, watch);
+        this.restores = new Restores(host, metadata, shards, directory, announcer, rpc.versions());
         this.notices = new ShardNotices(announcer, shards);
         this.removals = new Removals(host, replicas, surveys, shards, directory);
         this.kinds = new KindWriter(metadata, writer, removals, notices);
@@ -196,7 +197,8 @@ public final class MetadataAdmin implements Admin {
                                     "the token is replaced, but writes that were under way with the old one may still be saved;"
                                             + " repeat this with the new token to be sure: "
                                             + Futures.cause(failure).getMessage());
-                        })));
+                        })
+                        .thenCompose(_ -> announcer.announce(saved))));
     }
 
     @Override
@@ -244,8 +246,8 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Void> beginRestore(long highestSeq) {
-        return Futures.attempt(() -> restores.distrustAll(highestSeq));
+    public CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion) {
+        return Futures.attempt(() -> restores.distrustAll(highestSeq, highestVersion));
     }
 
     @Override

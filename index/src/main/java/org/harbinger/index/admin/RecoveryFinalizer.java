@@ -288,6 +288,10 @@ record RecoveryFinalizer(
         Recovery recovery = repairs.getRecovery().toBuilder()
                 .setTurnedBack(done.turnedBack().size())
                 .build();
+        if (Recoveries.isForced(Topology.METADATA_GROUP, seen)) {
+            // The lost servers may have taken the mark away, and added sensors, unknown to the survivors.
+            repairs.clearBackupMark();
+        }
         // Only the directory names the sensors of an emptied shard, and those that an earlier recovery found missing.
         boolean namesLost = (recovery.getEmptiedCount() > 0 || repairs.hasLoss())
                 && seen.directoryGroups().stream().anyMatch(group -> isForced(seen, group));

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** Tells the operator what a forced recovery did, and what is missing since. */
 final class RecoveryReport {
     static final String WAY_ON =
-            "Restore a backup, or import the sensors again or go without them and run: harbinger restore --abandon";
+            "Restore a backup. To go on without one, and import the sensors again, first run: harbinger restore --abandon";
     static final String NEW_CLUSTER = "A recovery from a minority of the servers has made this a new cluster."
             + " The old one may still be running, so the gateways are paused, and no sensor is read.";
     static final String WAY_TO_RESUME =

@@ -6,8 +6,10 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RetryDeadline;
@@ -30,13 +32,19 @@ import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.runtime.Host;
 
 /** The state of a restore in the metadata, from its start to its end. {@link Admin} describes each step. */
-record Restores(Host host, MetadataCache metadata, ShardCalls shards, Directory directory, Announcer announcer) {
+record Restores(
+        Host host,
+        MetadataCache metadata,
+        ShardCalls shards,
+        Directory directory,
+        Announcer announcer,
+        Versions versions) {
     private static final long MARK_TIMEOUT_NANOS = 10_000_000_000L;
     private static final String THING = "the restore";
     private static final String UNNAMED = "";
     private static final String NOT_COVERED =
             "Sensors may still be missing: some may have been registered after this backup"
-                    + " began, or it is not of this cluster.";
+                    + " began. Only this cluster's own backup can rule that out, and only if the metadata was not forced.";
     private static final String OTHERS_UNFINISHED =
             "The restore of another backup has not finished, so no answer is complete."
                     + " Unless it is running, run it again, or go on without the rest with: harbinger restore --abandon";
@@ -73,27 +81,48 @@ record Restores(Host host, MetadataCache metadata, ShardCalls shards, Directory 
                 .exceptionallyCompose(_ -> new ShardNotices(announcer, shards).closeToOlderMetadata(begun, deadline()));
     }
 
-    CompletableFuture<Void> distrustAll(long highestSeq) {
+    CompletableFuture<Void> distrustAll(long highestSeq, long highestVersion) {
         Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
-        return metadata.serve(deadline -> distrustAll(highestSeq, List.of(THING), deadline));
+        Refusal.require(
+                highestVersion >= 0 && highestVersion < Recoveries.MAX_SEQ,
+                "highest_version",
+                "must be from 0 to 2^52");
+        return metadata.serve(deadline -> distrustAll(highestSeq, highestVersion, List.of(THING), deadline));
     }
 
     /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
     CompletableFuture<Void> distrustAgain(RetryDeadline deadline) {
-        return distrustAll(0, List.of(), deadline);
+        return distrustAll(0, 0, List.of(), deadline);
     }
 
-    private CompletableFuture<Void> distrustAll(long highestSeq, List<String> things, RetryDeadline deadline) {
-        return edit(deadline, things, cluster -> {
-                    long nowMillis = directory.civilMillis();
-                    cluster.getRepairsBuilder().setRestoredAtMs(nowMillis);
-                    return cluster.setSeqFloor(
-                            Recoveries.seqFloorAbove(Math.max(cluster.getSeqFloor(), highestSeq), nowMillis));
-                })
+    private CompletableFuture<Void> distrustAll(
+            long highestSeq, long highestVersion, List<String> things, RetryDeadline deadline) {
+        return deadline.retry(metadata::refresh)
+                .thenApply(before -> before.cluster().getSeqFloor())
+                .thenCompose(floor -> Futures.after(
+                                metadata.loop(), Recoveries.nanosUntilNextFloor(floor, directory.civilMillis()))
+                        .thenCompose(_ ->
+                                edit(deadline, things, cluster -> raised(cluster, floor, highestSeq, highestVersion))))
                 .thenCompose(raised -> directory
                         .doubtShares(deadline)
                         .thenCompose(_ -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised)))
                         .thenCompose(_ -> announcer.announce(raised)));
+    }
+
+    /** Requests that waited side by side share one new floor. Each step of their own would put the numbers ahead of the clock. */
+    private ClusterEntry.Builder raised(
+            ClusterEntry.Builder cluster, long floorBefore, long highestSeq, long highestVersion) {
+        long nowMillis = directory.civilMillis();
+        if (versions.has(ClusterVersion.SAFER_RULES)) {
+            Recoveries.leapPastVersion(cluster, highestVersion, nowMillis);
+        }
+        if (cluster.getSeqFloor() > floorBefore && highestSeq == 0) {
+            return cluster;
+        }
+        cluster.getRepairsBuilder().setRestoredAtMs(nowMillis);
+        return cluster.setSeqFloor(Math.max(
+                Recoveries.seqFloorAfter(cluster.getSeqFloor(), nowMillis),
+                Recoveries.seqFloorAbove(highestSeq, nowMillis)));
     }
 
     CompletableFuture<List<String>> end(String backup, long backupMark, long epoch) {
@@ -101,6 +130,7 @@ record Restores(Host host, MetadataCache metadata, ShardCalls shards, Directory 
         return announcer
                 .outliveCounts()
                 .thenCompose(_ -> deadline().retry(metadata::refresh))
+                .thenCompose(before -> directory.leapVersions().thenApply(_ -> before))
                 .thenCompose(before -> {
                     Loss loss = before.cluster().getRepairs().getLoss();
                     boolean covered = backupMark != BackupMark.NONE && backupMark == loss.getCoveringMark();

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
@@ -63,6 +64,7 @@ public final class Directory implements Registry {
     private final ModelWriter models;
     private final PushWriter pushes;
     private final Reconciler reconciler;
+    private final VersionLeap leap;
     private final ShareRecount recount;
     private final MetadataWriter metadataWriter;
     private final BulkPacer pacer;
@@ -97,6 +99,7 @@ public final class Directory implements Registry {
         this.models = new ModelWriter(resolver, sensors, shards, metadataWriter);
         this.pushes = new PushWriter(host, partitions, shards, handover, metadata, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, metadata);
+        this.leap = new VersionLeap(host, metadata, partitions, resolver, reconciler);
         new IntentSweeper(
                         host,
                         replicas,
@@ -156,8 +159,18 @@ public final class Directory implements Registry {
 
     @Override
     public CompletableFuture<Registered> get(String id) {
-        return getAll(List.of(id), true)
-                .thenApply(found -> found.stream().findFirst().orElseThrow(() -> Resolver.noSuchSensor(id)));
+        return metadata.serve(deadline -> {
+            Names.requireId("id", id);
+            return resolver.resolve(List.of(id), true, deadline).thenApply(found -> sensorOf(found.getFirst()));
+        });
+    }
+
+    private Registered sensorOf(Found found) {
+        Registered sensor = found.sensor();
+        if (sensor == null) {
+            throw new MissingSensors(metadata.topology()).absenceOf(found.row());
+        }
+        return sensor;
     }
 
     @Override
@@ -179,10 +192,7 @@ public final class Directory implements Registry {
     }
 
     private CompletableFuture<SensorEstimate> estimate(Found found, @Nullable Range range, @Nullable LaterTime later) {
-        String id = found.row().getId();
-        if (found.sensor() == null) {
-            throw Resolver.noSuchSensor(id);
-        }
+        String id = sensorOf(found).sensor().id();
         Topology topology = metadata.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
         AskEstimate ask = Estimates.ask(id, range, later, sureMillis());
@@ -301,8 +311,20 @@ public final class Directory implements Registry {
                                             new ModelUpload(row.sensor().id(), row.modelAlone(kindOf(row, topology))))
                                     .toList(),
                             deadline))
+                    .thenCompose(_ -> leap.raise(
+                            IntStream.range(0, rows.size())
+                                    .filter(i -> leap.isDue(
+                                            saved.get(i).savedOrThrow().version()))
+                                    .mapToObj(i -> rows.get(i).sensor().id())
+                                    .toList(),
+                            deadline))
                     .thenApply(_ -> saved);
         });
+    }
+
+    /** For the end of a restore: the {@link VersionLeap} of the sensors that its backup lacks. */
+    public CompletableFuture<?> leapVersions() {
+        return leap.raiseAll();
     }
 
     /** Those with no reading and no upload. A blank model counts as none, since an earlier backup may have brought it. */

@@ -84,7 +84,7 @@ final class DirectoryCalls {
         return commit(
                 command.setStamp(stamp)
                         .setMetadataVersion(seen.version())
-                        .setVersionFloor(Recoveries.versionFloor(seen.epoch()))
+                        .setVersionFloor(Recoveries.versionFloorOfWrites(seen))
                         .build(),
                 rows,
                 deadline);

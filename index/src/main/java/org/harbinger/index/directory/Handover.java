@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
@@ -183,7 +184,15 @@ final class Handover {
     /** Gives the rows that were not placed, each with the version that was in its way. */
     private CompletableFuture<Map<Row, Long>> place(
             List<Row> rows, Map<String, Carried> carried, LongPredicate olderGroups, RetryDeadline deadline) {
-        return deadline.untilAll(rows, ShardCalls.SPLITTING, open -> tryPlace(open, carried, olderGroups, deadline))
+        Map<String, Carried> offered = new HashMap<>(carried);
+        return deadline.untilAll(
+                        rows,
+                        ShardCalls.SPLITTING,
+                        open -> tryPlace(open, offered, olderGroups, deadline)
+                                .thenApply(results -> IntStream.range(0, open.size())
+                                        .mapToObj(i ->
+                                                results.get(i).filter(result -> isFinal(result, open.get(i), offered)))
+                                        .toList()))
                 .thenApply(Handover::noneOutdated)
                 .thenApply(results -> {
                     Map<Row, Long> overtaken = new LinkedHashMap<>();
@@ -194,6 +203,29 @@ final class Handover {
                     }
                     return overtaken;
                 });
+    }
+
+    /**
+     * A shard refuses a model of another family, as a backup's is if the kind was replaced just before the intent. The row is
+     * then offered again, without its values. No refused row counts as placed.
+     */
+    private boolean isFinal(RowResult result, Row row, Map<String, Carried> offered) {
+        if (result.getStatus() != RowStatus.ROW_STATUS_INVALID) {
+            return true;
+        }
+        Carried refused = registration(row, offered.get(row.getId())).getCarried();
+        if (refused.getModel().isEmpty()) {
+            throw new IllegalStateException("a shard refused sensor " + row.getId() + ": " + result.getProblem());
+        }
+        offered.put(
+                row.getId(),
+                refused.toBuilder()
+                        .clearModel()
+                        .clearModelVersion()
+                        .clearModelOutdated()
+                        .clearReading()
+                        .build());
+        return false;
     }
 
     /**
@@ -286,6 +318,10 @@ final class Handover {
                             ? afterUnknownLife(LostLedgers.assumed(left, registration.build()), row)
                             : left);
         }
+        // Where versions have not leapt, a shard knows a new sensor by its version of 1.
+        registration.setIsNew(!row.hasHome()
+                && !row.hasTombstone()
+                && Recoveries.restoredVersionFloor(metadata.topology().cluster()) > 0);
         return registration.setHeedsFloor(frozen != null || !row.hasHome()).build();
     }
 

@@ -78,13 +78,14 @@ final class ModelWriter {
     }
 
     /** What became of each stamp, with a refusal for an id that is not registered. */
-    private static List<Optional<Outcome>> stamped(
-            List<Found> found, Iterator<Optional<Outcome>> stamps, Set<String> sent) {
+    private List<Optional<Outcome>> stamped(List<Found> found, Iterator<Optional<Outcome>> stamps, Set<String> sent) {
         List<Optional<Outcome>> stamped = new ArrayList<>();
         for (Found one : found) {
             String id = one.row().getId();
-            Optional<Outcome> outcome =
-                    one.sensor() == null ? Optional.of(Outcome.of(Resolver.noSuchSensor(id))) : stamps.next();
+            Optional<Outcome> outcome = one.sensor() == null
+                    ? Optional.of(
+                            Outcome.of(new MissingSensors(writer.metadata().topology()).absenceOf(one.row())))
+                    : stamps.next();
             Refusal refusal = outcome.map(Outcome::refusal).orElse(null);
             if (refusal != null && sent.contains(id)) {
                 throw refusal.inDoubt();

@@ -23,6 +23,7 @@ import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.BulkResult;
 import org.harbinger.index.directory.Registry.RefusedRow;
 import org.harbinger.index.directory.wire.Row;
+import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
@@ -234,11 +235,9 @@ final class PushWriter {
     /** Sensors that are not registered, or are in the middle of a change. That is finished for the next try. */
     private CompletableFuture<List<Optional<Verdict>>> homeless(List<Addressed> batch, Topology topology) {
         List<Optional<Verdict>> verdicts = batch.stream()
-                .map(one -> one.row.hasHome()
-                                || one.row.hasIntent()
-                                || topology.cluster().getRestoring()
+                .map(one -> one.row.hasHome() || one.row.hasIntent() || new ClosedParts(topology).isRestoreUnderWay()
                         ? Optional.<Verdict>empty()
-                        : Verdict.refused(new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has this id")))
+                        : Verdict.refused(absenceOf(one.row, topology)))
                 .toList();
         List<Row> changing = batch.stream()
                 .map(Addressed::row)
@@ -248,6 +247,13 @@ final class PushWriter {
         return changing.isEmpty()
                 ? CompletableFuture.completedFuture(verdicts)
                 : handover.finish(changing, new RetryDeadline(host, TRY_NANOS)).handle((_, _) -> verdicts);
+    }
+
+    private static Refusal absenceOf(Row row, Topology topology) {
+        MissingSensors missing = new MissingSensors(topology);
+        return missing.mayBeLost(row)
+                ? missing.absenceOf(row)
+                : new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has this id");
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
@@ -66,18 +67,23 @@ public final class Reconciler {
 
     /** The sensors that recoveries have found missing since an epoch, and that nobody has registered again. */
     public CompletableFuture<List<String>> missing(long sinceEpoch) {
+        return idsOf(row -> isMissing(row, sinceEpoch));
+    }
+
+    /** Goes through every row of the directory. */
+    CompletableFuture<List<String>> idsOf(Predicate<Row> test) {
         List<String> ids = new ArrayList<>();
         return Futures.inTurn(
                         metadata.topology().directoryGroups(),
                         partition -> scan(partition.getDirectoryPartition(), 0, row -> {
-                            if (isMissing(row, sinceEpoch)) {
+                            if (test.test(row)) {
                                 ids.add(row.getId());
                             }
                         }))
                 .thenApply(_ -> ids);
     }
 
-    private static boolean isMissing(Row row, long sinceEpoch) {
+    static boolean isMissing(Row row, long sinceEpoch) {
         return row.getTombstone().getMissingEpoch() >= sinceEpoch;
     }
 

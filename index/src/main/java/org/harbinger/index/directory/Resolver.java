@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.SensorDetail;
@@ -28,16 +28,20 @@ final class Resolver {
     private final Handover handover;
 
     /** A row without an intent, its sensor if it is registered, and the ledger of that or of its tombstone. */
-    record Found(Row row, @Nullable Registered sensor, Carried carried) {}
+    record Found(Row row, @Nullable Registered sensor, Carried carried) {
+        /** The row with an intent that changes nothing but the version. No other write can then take that version. */
+        Row rewritten() {
+            return row.toBuilder()
+                    .setKeepsLastWrite(true)
+                    .setIntent(sensor == null ? Intent.getDefaultInstance() : Registrations.intentFor(sensor.sensor()))
+                    .build();
+        }
+    }
 
     Resolver(DirectoryCalls directory, ShardCalls shards, Handover handover) {
         this.directory = directory;
         this.shards = shards;
         this.handover = handover;
-    }
-
-    static Refusal noSuchSensor(String id) {
-        return new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has the id " + id);
     }
 
     CompletableFuture<List<Found>> resolve(List<String> ids, boolean withModels, RetryDeadline deadline) {

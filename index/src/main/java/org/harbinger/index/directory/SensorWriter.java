@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
@@ -65,8 +66,13 @@ final class SensorWriter {
      * What will have become of a row once its intent, if it needs one, is carried out.
      *
      * @param room what that needs
+     * @param assumesNone whether it is right only if no sensor has the id, even in a backup that has yet to be restored
      */
-    private record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room) {
+    private record Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room, boolean assumesNone) {
+        Plan(Outcome outcome, @Nullable Intent intent, HeapRoom room) {
+            this(outcome, intent, room, false);
+        }
+
         static Plan of(Found found, @Nullable Intent intent, HeapRoom room) {
             Change change =
                     intent == null ? Change.UNCHANGED : found.sensor() == null ? Change.CREATED : Change.UPDATED;
@@ -89,6 +95,23 @@ final class SensorWriter {
         /** Whether the row is written to, if only with a stamp. */
         boolean isTaken() {
             return outcome.refusal() == null;
+        }
+
+        Plan assumingNone(boolean assumes) {
+            return new Plan(outcome, intent, room, assumes);
+        }
+
+        /** This plan, or a refusal if it takes a sensor that may be missing for one that is not registered. */
+        Plan unlessMissing(Row row, Topology topology) {
+            if (!assumesNone) {
+                return this;
+            }
+            MissingSensors missing = new MissingSensors(topology);
+            if (intent == null) {
+                return missing.mayBeLost(row) ? refused(missing.absenceOf(row)) : this;
+            }
+            Refusal refusal = missing.refusalOfDefaults(row, intent.getTarget());
+            return refusal == null ? this : refused(refusal);
         }
 
         /** This plan, or a refusal if its kind or gateway is being deleted or is gone. */
@@ -201,9 +224,9 @@ final class SensorWriter {
                 .thenCompose(found -> {
                     Registered old = found.getFirst().sensor();
                     if (old == null) {
-                        throw call.intended.isEmpty()
-                                ? Resolver.noSuchSensor(id)
-                                : Resolver.noSuchSensor(id).inDoubt();
+                        Refusal absence = new MissingSensors(metadata.topology())
+                                .absenceOf(found.getFirst().row());
+                        throw call.intended.isEmpty() ? absence : absence.inDoubt();
                     }
                     return tryAll(found, plans(List.of(change.apply(old.sensor())), found), call)
                             .thenApply(done -> done.getFirst()
@@ -268,8 +291,12 @@ final class SensorWriter {
     /** What {@link #put} would do. */
     CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, RetryDeadline deadline) {
         return resolve(sensors, deadline)
-                .thenCompose(found -> deadline.retry(
-                        () -> withShares(found, plans(sensors, found), metadata.topology(), deadline, null)))
+                .thenCompose(found -> deadline.retry(() -> withShares(
+                        found,
+                        allowed(plans(sensors, found), found, metadata.topology()),
+                        metadata.topology(),
+                        deadline,
+                        null)))
                 .thenApply(plans -> plans.stream().map(Plan::outcome).toList());
     }
 
@@ -281,8 +308,9 @@ final class SensorWriter {
                 .thenCompose(all -> {
                     Found found = all.getFirst();
                     existed.compareAndSet(false, found.sensor() != null);
-                    Plan plan =
-                            Plan.of(found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE);
+                    Plan plan = Plan.of(
+                                    found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE)
+                            .assumingNone(!found.row().hasHome());
                     return tryAll(all, List.of(plan), call).thenApply(done -> {
                         var _ = done.getFirst()
                                 .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
@@ -315,9 +343,10 @@ final class SensorWriter {
         Topology topology = admission.topology();
         RetryDeadline deadline = call.deadline;
         deadline.arrival().requireToken(topology.operatorTokenHash());
+        List<Plan> allowed = allowed(plans, found, topology);
         List<Plan> judged = new ArrayList<>();
         for (int i = 0; i < found.size(); i++) {
-            Plan plan = call.judge(plans.get(i).in(topology), found.get(i), admission)
+            Plan plan = call.judge(allowed.get(i), found.get(i), admission)
                     .leaving(found.get(i).sensor(), topology);
             if (plan.intent != null) {
                 plan.room.require(topology, found.get(i).row().getId(), plan.intent.getTarget());
@@ -326,6 +355,14 @@ final class SensorWriter {
         }
         return withShares(found, judged, topology, deadline, call)
                 .thenCompose(granted -> write(found, granted, admission, call));
+    }
+
+    /** The same plans, but a refusal for each that the metadata rules out. */
+    private static List<Plan> allowed(List<Plan> plans, List<Found> found, Topology topology) {
+        return IntStream.range(0, plans.size())
+                .mapToObj(i ->
+                        plans.get(i).in(topology).unlessMissing(found.get(i).row(), topology))
+                .toList();
     }
 
     /** The same plans, but a refusal for each whose device has no room for it. {@code call} is null for a dry run. */
@@ -430,7 +467,7 @@ final class SensorWriter {
 
     /** The epoch of a row once it has taken an intent. */
     private static long leapt(long epoch, Topology topology) {
-        return Math.max(epoch, Recoveries.versionFloor(topology.epoch()));
+        return Math.max(epoch, Recoveries.versionFloorOfWrites(topology));
     }
 
     private CompletableFuture<List<Found>> resolve(List<SensorWrite> sensors, RetryDeadline deadline) {
@@ -457,7 +494,10 @@ final class SensorWriter {
         return same
                 ? Plan.of(found, null, HeapRoom.NONE)
                 : Plan.of(
-                        found, Registrations.intentFor(sensor), HeapRoom.of(old == null ? null : old.sensor(), sensor));
+                                found,
+                                Registrations.intentFor(sensor),
+                                HeapRoom.of(old == null ? null : old.sensor(), sensor))
+                        .assumingNone(old == null && write instanceof SensorDraft draft && draft.leavesFieldsOut());
     }
 
     /** A sensor that is registered keeps its fields, and learns only of a move that the backup shows. */

@@ -16,7 +16,6 @@ import org.harbinger.cluster.Group;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
-import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
@@ -96,7 +95,7 @@ final class ShareSweeper {
                         if (found.row().getEpoch() < share.getVersion()) {
                             undecided.add(share);
                             if (writersGaveUp) {
-                                abandoned.add(rewritten(found));
+                                abandoned.add(found.rewritten());
                             }
                         } else if (actual.getReadsPerHour() >= share.getReadsPerHour() && !share.getJoined()) {
                             unchanged.add(actual);
@@ -134,15 +133,6 @@ final class ShareSweeper {
     /** A probe that was paid for under the old budget may wait at a stalled gateway. Nothing ever closes a removed sensor's charge. */
     private static boolean mayYetBeContacted(Found found) {
         return found.sensor() != null && found.carried().hasOpenCharge();
-    }
-
-    /** An intent that changes nothing but the version, so that the write which was to take that version can never be recorded. */
-    private static Row rewritten(Found found) {
-        Registry.Registered now = found.sensor();
-        return found.row().toBuilder()
-                .setKeepsLastWrite(true)
-                .setIntent(now == null ? Intent.getDefaultInstance() : Registrations.intentFor(now.sensor()))
-                .build();
     }
 
     /** Repeats the step until it succeeds. */

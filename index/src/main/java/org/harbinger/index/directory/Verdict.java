@@ -80,6 +80,12 @@ record Verdict(
             return metadata.kind(name) != null;
         }
 
+        /** Whether a whole shard was lost, and perhaps the rows of its sensors too. */
+        boolean hasLostNames() {
+            return metadata.cluster().getRepairs().getRecovery().getEmptiedCount() > 0
+                    && metadata.directoryGroups().stream().anyMatch(group -> isForced(group.getId()));
+        }
+
         /**
          * A parting makes up for a move that a lagging survivor missed. If the new shard was lost whole, the move may be years
          * old, and the parting would keep a backup's later copy out.
@@ -134,7 +140,9 @@ record Verdict(
         } else if (intends && damage.isKind(row.getIntent().getTarget().getKind())) {
             fate = Fate.FINISHED;
         } else if (best == null && removed < last && (rowIsKnown || damage.shardsLost)) {
-            fate = Fate.MISSING;
+            // A move's fence does not show whether the sensor was removed later, in a shard that is lost whole.
+            // The loss then counts as one of sensors that nothing names.
+            fate = rowIsKnown || !damage.hasLostNames() ? Fate.MISSING : Fate.REMOVED;
         } else if (best == null) {
             fate = rowIsKnown || !listed.isEmpty() ? Fate.REMOVED : Fate.AGREED;
         } else if (best.version() < last) {

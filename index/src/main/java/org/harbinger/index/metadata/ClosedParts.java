@@ -48,15 +48,30 @@ public record ClosedParts(Topology metadata) {
         };
     }
 
+    /** Whether a recovery or a restore is unfinished, or a recovery has lost sensors. */
+    public boolean mayLackSensors() {
+        return metadata.isRecovering() || metadata.cluster().getRestoring();
+    }
+
+    /** Whether a restore has begun and not ended. The flag {@code restoring} is also set for a mere loss. */
+    public boolean isRestoreUnderWay() {
+        return repairs().getPausesNewGateways()
+                || (metadata.cluster().getRestoring() && !repairs().hasLoss());
+    }
+
+    /** Whether sensors that a recovery lost may have been at a place. */
+    public boolean lossIncludes(String kind, long cell) {
+        List<CellRange> areas = repairs().getLoss().getAreasList();
+        return repairs().hasLoss() && (areas.isEmpty() || overlap(areas, kind, cell, cell + 1));
+    }
+
     /** The parts of a query's area in which a recovery or a restore may have yet to add sensors. */
     public List<Area.Box> missingFrom(String kind, Area area) {
-        if (!metadata.isRecovering() && !metadata.cluster().getRestoring()) {
+        if (!mayLackSensors()) {
             return List.of();
         }
         List<CellRange> ofLoss = repairs().getLoss().getAreasList();
-        boolean isRestoringAnywhere = metadata.cluster().getRestoring()
-                && (ofLoss.isEmpty() || repairs().getPausesNewGateways());
-        if (isEverything() || isRestoringAnywhere) {
+        if (isEverything() || isRestoreUnderWay() || (repairs().hasLoss() && ofLoss.isEmpty())) {
             return List.of(Cells.bounds(area, 0, Cells.END));
         }
         Cells.Footprint footprint = new Cells.Footprint(area);
@@ -98,11 +113,14 @@ public record ClosedParts(Topology metadata) {
     }
 
     private boolean includesCells(String kind, long fromCell, long toCell) {
-        return isEverything()
-                || scope().getAreasList().stream()
-                        .anyMatch(cells -> cells.getFromCell() < toCell
-                                && fromCell < cells.getToCell()
-                                && cells.getKind().equals(kind));
+        return isEverything() || overlap(scope().getAreasList(), kind, fromCell, toCell);
+    }
+
+    private static boolean overlap(List<CellRange> areas, String kind, long fromCell, long toCell) {
+        return areas.stream()
+                .anyMatch(cells -> cells.getFromCell() < toCell
+                        && fromCell < cells.getToCell()
+                        && cells.getKind().equals(kind));
     }
 
     private Scope scope() {

@@ -2,8 +2,10 @@ package org.harbinger.index.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.wire.ClusterEntryOrBuilder;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.Forced;
 import org.harbinger.index.metadata.wire.GroupEntry;
@@ -19,6 +21,12 @@ public final class Recoveries {
     /** More readings than a sensor's budget allows in 60 years. */
     private static final long SEQ_LEAP = 1L << 24;
 
+    /** As far as a shard moves each sensor's own numbers at a new floor: four years of charges. */
+    private static final long SEQ_STEP = 1L << 20;
+
+    /** Just after a recovery, some sensors' numbers are a few steps ahead of a true clock. */
+    private static final long MOST_SEQ_LEAD = 4 * SEQ_STEP;
+
     /** An epoch is at least a second, in which no sensor or shard has this many changes. */
     private static final long VERSIONS_AN_EPOCH = 1L << 20;
 
@@ -32,6 +40,27 @@ public final class Recoveries {
     /** The versions of sensors, and a forced shard's change numbers, are above this from {@code epoch} on. */
     public static long versionFloor(long epoch) {
         return epoch * VERSIONS_AN_EPOCH;
+    }
+
+    /** Each change to a sensor gets a version above this: past all that a recovery lost, or a backed-up cluster gave out. */
+    public static long versionFloorOfWrites(Topology topology) {
+        return Math.max(versionFloor(topology.epoch()), restoredVersionFloor(topology.cluster()));
+    }
+
+    /** 0 unless the backup of another cluster has been restored. */
+    public static long restoredVersionFloor(ClusterEntryOrBuilder cluster) {
+        return versionFloor(cluster.getRepairs().getRestoredEpoch());
+    }
+
+    /** Makes versions leap past those of another cluster, whose backup has {@code highestVersion}, unless they have already. */
+    public static void leapPastVersion(ClusterEntry.Builder cluster, long highestVersion, long wallMillis) {
+        if (highestVersion > restoredVersionFloor(cluster)) {
+            cluster.getRepairsBuilder().setRestoredEpoch(epochAfter(epochOf(highestVersion), wallMillis));
+        }
+    }
+
+    private static long epochAfter(long epoch, long wallMillis) {
+        return Math.max(epoch + 1, Math.min(wallMillis / 1_000, MAX_WALL_SECONDS));
     }
 
     /** The epoch in which a sensor got {@code version}. */
@@ -62,11 +91,30 @@ public final class Recoveries {
     }
 
     /**
-     * A floor above any number that can have followed {@code highestSeq}. The wall clock is in it for a history that this
-     * metadata knows nothing of: that began earlier, and microseconds pass faster than readings are taken.
+     * A floor above any number that can have followed {@code highestSeq}.
+     *
+     * <p>Two clusters that restore one backup share nothing but the time. So a floor is the time in microseconds, which pass
+     * faster than readings are taken, and no cluster may let its numbers run ahead of that. If they are far ahead all the same, a
+     * clock has been wrong, and only a long leap is safe.
      */
     public static long seqFloorAbove(long highestSeq, long wallMillis) {
-        return Math.max(highestSeq + SEQ_LEAP, Math.min(MAX_SEQ, wallMillis * 1_000));
+        return highestSeq > seqAt(wallMillis) + MOST_SEQ_LEAD
+                ? highestSeq + SEQ_LEAP
+                : seqFloorAfter(highestSeq, wallMillis);
+    }
+
+    /** The floor that follows {@code seqFloor} where no numbers were lost. Wait for {@link #nanosUntilNextFloor} first. */
+    public static long seqFloorAfter(long seqFloor, long wallMillis) {
+        return Math.max(seqFloor + SEQ_STEP, seqAt(wallMillis));
+    }
+
+    /** How long to wait, so that the next floor gains nothing on the clock. It is at most 1.05 s. */
+    public static long nanosUntilNextFloor(long seqFloor, long wallMillis) {
+        return TimeUnit.MICROSECONDS.toNanos(Math.clamp(seqFloor + SEQ_STEP - seqAt(wallMillis), 0, SEQ_STEP));
+    }
+
+    private static long seqAt(long wallMillis) {
+        return Math.min(MAX_SEQ, wallMillis * 1_000);
     }
 
     /** A cluster without an id is from 0.1.0, whose directory and shards may disagree until its first recovery. */
@@ -90,7 +138,8 @@ public final class Recoveries {
     static List<Entry> outsetOfMetadata(Topology seen, Outset outset) {
         ClusterEntry.Builder cluster = cluster(seen, outset);
         cluster.getRepairsBuilder().getRecoveryBuilder().clearScope();
-        cluster.setSeqFloor(seqFloorAbove(cluster.getSeqFloor(), outset.getWallMs()));
+        // The lost servers have been stopped for longer than this leap stands for, so it does not pass a true clock.
+        cluster.setSeqFloor(Math.max(cluster.getSeqFloor() + SEQ_LEAP, seqAt(outset.getWallMs())));
         note(
                 cluster,
                 Forced.newBuilder()
@@ -129,7 +178,7 @@ public final class Recoveries {
     }
 
     private static ClusterEntry.Builder cluster(Topology seen, Outset outset) {
-        long epoch = Math.max(seen.epoch() + 1, Math.min(outset.getWallMs() / 1_000, MAX_WALL_SECONDS));
+        long epoch = epochAfter(epochOf(versionFloorOfWrites(seen)), outset.getWallMs());
         ClusterEntry.Builder cluster =
                 seen.cluster().toBuilder().setEpoch(epoch).setRecovering(true);
         outset.getLostServersList().forEach(name -> cluster.putWrittenOff(name, epoch));

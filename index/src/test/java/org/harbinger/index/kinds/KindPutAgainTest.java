@@ -14,6 +14,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.BackedUp;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,6 +85,34 @@ class KindPutAgainTest {
                     .as("step %d", step)
                     .isEmpty();
             cluster.await(cluster.admin().deleteKind("noise"));
+        }
+    }
+
+    /** A server is paused at each step of a restore's batch in turn, while the kind gets another family. */
+    @Test
+    void aSensorIsRestoredThoughItsModelNoLongerFits() {
+        Kind noise = new Kind("noise", "dB", Family.CONTINUOUS, 0, 140);
+        cluster.await(cluster.admin().putKind(noise));
+        cluster.await(cluster.registry().put(METER));
+        BackedUp saved = BackedUp.of(cluster.await(cluster.registry().get(METER.id())));
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        String late = cluster.running().getLast();
+        for (int step = 0; step < 12; step++) {
+            cluster.await(cluster.registry().delete(METER.id()));
+            cluster.await(cluster.admin().replaceKind(noise));
+            cluster.runSeconds(5);
+            var restore = cluster.node(late).admin().restoreSensors(List.of(saved));
+            cluster.sim.runFor(Duration.ofNanos(step * 250_000L));
+            cluster.machine(late).pause();
+
+            cluster.await(cluster.admin()
+                    .replaceKind(new Kind("noise", "events", Family.COUNT, 0, 99))
+                    .handle((_, _) -> true));
+            cluster.machine(late).resume();
+
+            assertThat(cluster.await(restore).refused()).isEmpty();
+            assertThat(cluster.listAll()).as("step %d", step).hasSize(1);
         }
     }
 

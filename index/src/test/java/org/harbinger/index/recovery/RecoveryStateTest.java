@@ -234,7 +234,9 @@ class RecoveryStateTest {
 
         assertThat(cluster.await(cluster.admin().forceRecovery(lost))).anyMatch(line -> line.contains("starts empty"));
 
-        assertThat(restore(cluster, sensors)).isEmpty();
+        // Metadata that was forced cannot show that no sensor was added after the backup.
+        assertThat(restore(cluster, sensors)).first().asString().startsWith("Sensors may still be missing");
+        cluster.await(cluster.admin().markRestore(false));
         cluster.assertHolds(sensors);
     }
 
@@ -300,9 +302,10 @@ class RecoveryStateTest {
         MetadataCache metadata = FieldSupport.extraction().fieldValue("metadata", MetadataCache.class, cluster.node());
 
         CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
-        cluster.await(
-                metadata.when(now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)
-                        .thenCompose(_ -> metadata.write(before, plan.changes())));
+        // A leader of 0.3.0 writes only the child, so its plan does not conflict with the recovery's changes.
+        cluster.await(metadata.when(
+                        now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)
+                .thenCompose(_ -> metadata.write(before, List.of(plan.changes().getFirst()))));
 
         cluster.await(recovery);
         cluster.assertHolds(sensors);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
@@ -15,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** A recovery loses shards and the directory rows that name their sensors. Only some backups make up for that. */
 class BackupCoverageTest {
-    private final TestCluster cluster = TestCluster.withThreeCopies(5, 4);
-    private final List<Sensor> sensors = cluster.register(120);
+    private final TestCluster cluster = TestCluster.withThreeCopies(5, 9);
+    private final List<Sensor> sensors = cluster.register(300);
 
     private record Backup(long mark, List<BackedUp> sensors) {}
 
@@ -46,6 +47,37 @@ class BackupCoverageTest {
 
         assertThat(restore(later)).isEmpty();
         assertThat(isComplete()).isTrue();
+    }
+
+    /** A survivor cannot tell whether the others died when it last heard of them, or went on. */
+    @Test
+    void shouldNotTrustTheMarkInMetadataThatWasForced() {
+        Backup backup = backUp();
+        loseTheMetadataToo(survivor -> {
+            cluster.machine(survivor).crash();
+            cluster.await(cluster.registry().put(TestCluster.sensor("late", new Random(1))));
+        });
+
+        assertThat(restore(backup)).anyMatch(line -> line.contains("Sensors may still be missing"));
+
+        assertThat(isComplete()).isFalse();
+    }
+
+    @Test
+    void shouldNotWaitForSensorsThatMovedIntoTheLostShardAndWereRemoved() {
+        for (Sensor dock : sensors) {
+            String id = "gone-" + dock.id();
+            for (String kind : List.of("air-monitor", "river-gauge", "parking-bay", dock.kind())) {
+                cluster.await(cluster.registry().put(Sensor.of(id, kind, "north", dock.lat(), dock.lon())));
+            }
+            cluster.await(cluster.registry().delete(id));
+        }
+        Backup backup = backUp();
+        loseUnnamedSensors();
+
+        assertThat(restore(backup)).isEmpty();
+
+        cluster.assertHolds(sensors);
     }
 
     @Test
@@ -94,8 +126,13 @@ class BackupCoverageTest {
         return cluster.listAll().stream().map(BackedUp::of).toList();
     }
 
-    /** All servers are lost but one of the metadata's, which lacks some shards. */
+    /** The three servers of a shard are lost, which strands a partition of the directory but not the metadata. */
     private void loseUnnamedSensors() {
+        lose(LostShard.servers(cluster, true));
+    }
+
+    /** All servers are lost but one of the metadata's, which lacks some shards. */
+    private void loseTheMetadataToo(Consumer<String> beforehand) {
         cluster.settle();
         String survivor =
                 cluster.node().topology().membersOf(Topology.METADATA_GROUP).getLast();
@@ -103,6 +140,13 @@ class BackupCoverageTest {
         List<String> lost = cluster.running().stream()
                 .filter(server -> !server.equals(survivor))
                 .toList();
+        beforehand.accept(survivor);
+        lost.forEach(server -> cluster.machine(server).pause());
+        cluster.start(survivor);
+        lose(lost);
+    }
+
+    private void lose(List<String> lost) {
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.await(cluster.admin().forceRecovery(lost));
         assertThat(cluster.node().topology().cluster().getRepairs().getLoss().getUnnamed())

@@ -6,11 +6,18 @@ import org.harbinger.api.Release;
 import org.harbinger.server.http.Request;
 
 /**
- * Keeps a {@code harbinger} command that is older than the cluster from taking or restoring a backup. It would copy only
+ * Keeps a {@code harbinger} command that is older than the cluster from exporting sensors, or taking or restoring a backup. It would copy only
  * the fields that it knows, and report success. Other programs are not checked, if they name themselves.
  */
 final class CommandVersion {
     private CommandVersion() {}
+
+    /** For a route that programs have always been free to call with no User-Agent. */
+    static void requireIfNamed(Request request, int clusterVersion) {
+        if (request.headers().get(HttpHeaderNames.USER_AGENT) != null) {
+            require(request, clusterVersion);
+        }
+    }
 
     static void require(Request request, int clusterVersion) {
         Release.newestVersionOf(request.headers().get(HttpHeaderNames.USER_AGENT))

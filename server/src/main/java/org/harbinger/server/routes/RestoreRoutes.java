@@ -167,9 +167,10 @@ public final class RestoreRoutes {
 
     private Map<String, Integer> prepare(Request request) {
         CommandVersion.require(request, node.clusterVersion());
-        long highestSeq = request.fields().allowOnly(List.of("highest_seq")).wholeNumber("highest_seq");
-        Refusal.require(highestSeq >= 0 && highestSeq < 1L << 52, "highest_seq", "must be from 0 to 2^52");
-        request.write(() -> admin.beginRestore(highestSeq));
+        Fields fields = request.fields().allowOnly(List.of("highest_seq", "highest_version"));
+        long highestSeq = fields.wholeNumber("highest_seq");
+        long highestVersion = fields.has("highest_version") ? fields.wholeNumber("highest_version") : 0;
+        request.write(() -> admin.beginRestore(highestSeq, highestVersion));
         return Map.of("saved", 1);
     }
 

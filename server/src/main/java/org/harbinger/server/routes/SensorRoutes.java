@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
@@ -25,6 +26,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.Contact;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -52,10 +54,12 @@ public final class SensorRoutes {
 
     private record PastHour(List<ContactView> contacts, boolean complete, boolean armed) {}
 
+    private final IndexNode node;
     private final Registry registry;
     private final ContactAudit audit;
 
     public SensorRoutes(IndexNode node) {
+        this.node = node;
         this.registry = node.registry();
         this.audit = node.audit();
     }
@@ -125,6 +129,7 @@ public final class SensorRoutes {
         int minMisses = given.integer("min_misses", 0);
         boolean onlyStuck = given.flag("stuck");
         boolean models = given.flag("models");
+        boolean wasWhole = isWhole();
         Registry.Page page = registry.list(
                         new Registry.Share(given.integer("part", 0), given.integer("parts", 1)),
                         given.optional("cursor"),
@@ -135,7 +140,14 @@ public final class SensorRoutes {
                 .filter(sensor -> sensor.misses() >= minMisses && (sensor.stuck() || !onlyStuck))
                 .map(sensor -> stateOf(sensor, models))
                 .toList();
-        return new SensorState.Page(sensors, page.next());
+        if (sensors.stream().anyMatch(one -> !one.sensor().device().isEmpty())) {
+            CommandVersion.requireIfNamed(request, ClusterVersion.PUSHED_READINGS.number());
+        }
+        return new SensorState.Page(sensors, page.next(), wasWhole && isWhole());
+    }
+
+    private boolean isWhole() {
+        return !new ClosedParts(node.topology()).mayLackSensors();
     }
 
     private SensorState.Page lookUp(Request request) {
@@ -143,9 +155,10 @@ public final class SensorRoutes {
         Refusal.require(ids.size() <= Registry.MAX_BATCH, "ids", "must hold at most 10000 ids");
         ids.forEach(id -> Names.requireId("ids", id));
         boolean models = request.parameters().flag("models");
+        boolean wasWhole = isWhole();
         List<Registry.Registered> found = registry.getAll(ids, models).join();
         return new SensorState.Page(
-                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null);
+                found.stream().map(sensor -> stateOf(sensor, models)).toList(), null, wasWhole && isWhole());
     }
 
     /** A sensor that was removed within the hour still has its contacts. */

@@ -18,7 +18,9 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.SavedKindModels;
+import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.Loss;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimClient;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +108,7 @@ final class Backups {
                         .thenCompose(_ -> step(node -> node.admin().restoreSensors(backup.lines())))
                         .thenAccept(SimClient::requireAllSaved)
                         .thenCompose(_ -> step(node -> node.admin().endRestore(backup.mark()))))
+                .thenCompose(missing -> abandonWhatCannotBeShown(missing).thenApply(_ -> missing))
                 .whenComplete((missing, failure) -> {
                     if (failure == null) {
                         restoring = false;
@@ -116,6 +119,19 @@ final class Backups {
                         replay.rig().simulation().after(BEFORE_REPEATING, () -> restore(backup));
                     }
                 });
+    }
+
+    /** No backup covers unnamed sensors once the metadata has been forced, so the manual has the operator give them up. */
+    private CompletableFuture<?> abandonWhatCannotBeShown(List<String> missing) {
+        if (missing.isEmpty()) {
+            return Futures.done();
+        }
+        return step(node -> node.admin().currentTopology()).thenCompose(metadata -> {
+            Loss loss = metadata.cluster().getRepairs().getLoss();
+            return loss.getUnnamed() && loss.getSensors() == 0 && loss.getCoveringMark() == BackupMark.NONE
+                    ? Futures.discard(step(node -> node.admin().markRestore(false)))
+                    : Futures.done();
+        });
     }
 
     /** Gateways that are new are added paused, and the second put resumes them. */

@@ -1,0 +1,285 @@
+package org.harbinger.index.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.TextFormat;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.harbinger.api.Attributes;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Sensor;
+import org.harbinger.core.forecast.Fitter;
+import org.harbinger.core.forecast.History;
+import org.harbinger.index.ShardReplicas;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.metadata.ShardRange;
+import org.harbinger.index.shard.wire.Command;
+import org.harbinger.index.shard.wire.Place;
+import org.harbinger.index.shard.wire.Registration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Takes every stored field of a sensor through every path that copies it. Each path names the fields that it may change, and must
+ * keep the rest. A new field fails {@link #shouldSetEveryField} until one of the sensors here has it.
+ */
+class EveryFieldTest {
+    private static final String COMMON = """
+            version: 1 gateway: "north" lat: 51.5 lon: -0.12 name: "Quay" capacity: 20 reads_per_hour: 10 paused: true
+            """;
+
+    /** No one sensor can have every field. */
+    private static final List<String> SENSORS = List.of("""
+            id: "read" reports: true carried {
+              debt_ms: 80000000 last_seq: 90 kind: "bike-dock" model_version: 3 misses: 2 model_outdated: true
+              reading { value: 7 seq: 88 taken_at_ms: LATELY }
+              stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER }
+              pushed { numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 }
+              reporting { may_hold_arm: true offender: true abandoned_arms: 1
+                origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
+              newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }
+            }""", """
+            id: "unread" device: "post" out_of_service: true carried {
+              debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
+              out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
+            }""");
+
+    /** Notes for a shard as it places a sensor, which it does not store. */
+    private static final String NOTES = "was_shared heeds_floor elsewhere_until_ms rests_an_hour is_new carried.place"
+            + " carried.ledger_lost carried.missing_epoch";
+
+    /** What cannot be planted: placing a sensor clears it, or it lasts only while a contact or an arm is under way. */
+    private static final String PASSING =
+            "carried.open_charge carried.reporting.unarmable carried.reporting.arm carried.pushed.waiting carried.pushed.report";
+
+    private static final List<String> NEVER_FALL = List.of("version", "carried.last_seq");
+
+    /** After a restore or a recovery, numbers leap, any sensor may hold an arm, and an "out of service" has only a latest date. */
+    private static final String DOUBTED = "carried.last_seq carried.reading.seq carried.pushed.numbers"
+            + " carried.reporting.may_hold_arm carried.out_of_service_at ";
+
+    private static final String SAID =
+            "carried.reading carried.model carried.model_outdated carried.misses carried.answered_out"
+                    + " carried.out_of_service_at carried.moved_at_ms ";
+
+    /** It is learnt again from the next few pushes. */
+    private static final String SCHEDULE = "carried.pushed.period_ms carried.pushed.trust ";
+
+    private final TestCluster cluster = new TestCluster(5, 3);
+    private final Map<String, Map<String, Object>> before = new TreeMap<>();
+
+    /** Puts each sensor straight into its shard. Registering it then only enters it in the directory. */
+    @BeforeEach
+    void plant() throws TextFormat.ParseException {
+        cluster.gateway("north").crash();
+        long latelyMillis = cluster.sim.nowMillis() - 60_000;
+        History history = History.ofSamples(new long[] {latelyMillis}, new double[] {7});
+        byte[] model = Fitter.train(Kind.BIKE_DOCK, List.of(history), Fitter.Effort.QUICK, 1)
+                .fitSensor(history);
+        ShardRange shard = cluster.node().topology().shardsOf(TestCluster.KIND).getFirst();
+        for (String text : SENSORS) {
+            Registration.Builder row = Registration.newBuilder();
+            TextFormat.merge(
+                    COMMON + text.replace("LATELY", "" + latelyMillis).replace("EARLIER", "" + (latelyMillis - 60_000)),
+                    row);
+            Sensor sensor = sensor(row.getId(), 51.5, "a");
+            row.setAttributes(
+                    ByteString.copyFrom(Attributes.of(sensor.attributes()).packed()));
+            row.getCarriedBuilder().getPlaceBuilder().setLat(row.getLat()).setLon(row.getLon());
+            if (row.getCarried().hasReading()) {
+                row.getCarriedBuilder().setModel(ByteString.copyFrom(model));
+            }
+            Command place = Command.newBuilder()
+                    .setPlace(Place.newBuilder().addRows(row))
+                    .build();
+            cluster.await(ShardReplicas.of(cluster, "s0")
+                    .submit(shard.group(), shard.members(), place.toByteString(), Duration.ofSeconds(5)));
+            cluster.await(cluster.registry().put(sensor));
+            before.put(sensor.id(), stored(cluster, sensor.id()));
+        }
+    }
+
+    @Test
+    void shouldSetEveryField() {
+        assertThat(pathsOf("", Registration.getDescriptor()))
+                .filteredOn(path -> !isAmong(path, NOTES + " " + PASSING))
+                .filteredOn(path -> before.values().stream().noneMatch(fields -> fields.containsKey(path)))
+                .isEmpty();
+    }
+
+    @Test
+    void aRestartKeepsAll() {
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).crash());
+        servers.forEach(cluster::start);
+        cluster.listAll();
+
+        assertChangedAtMost(cluster, "");
+    }
+
+    @Test
+    void splitsKeepAll() {
+        split();
+
+        assertChangedAtMost(cluster, "");
+    }
+
+    @Test
+    void snapshotsAndCompactionKeepAll() {
+        cluster.machine("s0").crash();
+        for (int round = 0; round < 600; round++) {
+            putAll(51.5, "round " + round);
+        }
+        putAll(51.5, "a");
+        cluster.runSeconds(400);
+        assertThat(ShardReplicas.slots(cluster, "s1")).isLessThan(600);
+        cluster.start("s0");
+        cluster.runSeconds(30);
+
+        assertChangedAtMost(cluster, "version");
+    }
+
+    @Test
+    void aSmallMoveKeepsTheReading() {
+        putAll(51.50002, "a");
+
+        assertChangedAtMost(cluster, "version lat carried.stay.start carried.stay.nudged_at_ms");
+    }
+
+    @Test
+    void aMoveToAnotherShardForgetsOnlyWhatWasSaidAtTheOldPlace() {
+        split();
+        putAll(-40, "a");
+        putAll(80, "a");
+
+        assertChangedAtMost(cluster, SAID + "version lat carried.stay carried.newest");
+    }
+
+    @Test
+    void aRemovalKeepsTheLedgerAndTheNumbers() {
+        before.keySet().forEach(id -> cluster.await(cluster.registry().delete(id)));
+        putAll(51.5, "a");
+
+        assertChangedAtMost(
+                cluster,
+                SAID + SCHEDULE + "version carried.model_version carried.stay.start carried.stay.nudged_at_ms");
+    }
+
+    @Test
+    void aRestoreBesideTheSensorsOnlyRenumbersThem() {
+        Backup.of(cluster).restoreInto(cluster);
+
+        assertChangedAtMost(cluster, DOUBTED);
+    }
+
+    @Test
+    void aRestoreIntoAnotherClusterKeepsWhatCannotBeLearntAgain() {
+        Backup backup = Backup.of(cluster);
+        TestCluster next = SuccessiveClustersTest.successorOf(cluster);
+        next.gateway("north").crash();
+        backup.restoreInto(next);
+
+        // The stay has the date of the last move too.
+        assertChangedAtMost(
+                next,
+                DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms"
+                        + " carried.reporting.origin.failed_tries carried.reporting.origin.unplaced_boot");
+    }
+
+    @Test
+    void aForcedRecoveryForgetsOnlyWhatMayBeOutOfDate() {
+        List<String> lost = List.of("s1", "s2");
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        assertChangedAtMost(cluster, DOUBTED + "carried.reading");
+    }
+
+    private void split() {
+        cluster.register(4 * TestCluster.SHARD_SENSORS);
+        cluster.runSeconds(40);
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(1);
+    }
+
+    private void putAll(double lat, String note) {
+        cluster.await(cluster.registry()
+                .putAll(before.keySet().stream()
+                        .map(id -> sensor(id, lat, note))
+                        .toList()));
+    }
+
+    private static Sensor sensor(String id, double lat, String note) {
+        return new Sensor(
+                id,
+                TestCluster.KIND,
+                "north",
+                lat,
+                -0.12,
+                "Quay",
+                20,
+                10,
+                true,
+                id.equals("unread"),
+                id.equals("read"),
+                Map.of("note", note),
+                id.equals("unread") ? "post" : "");
+    }
+
+    /** A debt may shrink only by the time that has passed. */
+    private void assertChangedAtMost(TestCluster holder, String declared) {
+        TreeSet<String> changed = new TreeSet<>();
+        before.forEach((id, old) -> {
+            Map<String, Object> now = stored(holder, id);
+            NEVER_FALL.forEach(
+                    path -> assertThat((Long) now.get(path)).as(path).isGreaterThanOrEqualTo((Long) old.get(path)));
+            assertThat((Long) now.get("carried.debt_ms"))
+                    .isGreaterThan((Long) old.get("carried.debt_ms")
+                            - Duration.ofNanos(holder.sim.nowNanos()).toMillis());
+            Stream.concat(old.keySet().stream(), now.keySet().stream())
+                    .filter(path -> !Objects.equals(old.get(path), now.get(path)))
+                    .filter(path -> !isAmong(path, declared + " carried.debt_ms"))
+                    .forEach(path -> changed.add(id + " " + path + ": " + old.get(path) + " became " + now.get(path)));
+        });
+        assertThat(changed).isEmpty();
+    }
+
+    private static boolean isAmong(String path, String names) {
+        return Stream.of(names.split(" ", -1)).anyMatch(name -> path.equals(name) || path.startsWith(name + "."));
+    }
+
+    private static Map<String, Object> stored(TestCluster holder, String id) {
+        holder.runSeconds(1);
+        Map<String, Object> fields = new TreeMap<>();
+        ShardReplicas.docks(holder, "s0").stream()
+                .map(shard -> shard.view().detail(id, true))
+                .filter(Objects::nonNull)
+                .forEach(detail -> flatten("", detail.getRegistration(), fields));
+        return fields;
+    }
+
+    private static void flatten(String prefix, Message message, Map<String, Object> into) {
+        message.getAllFields().forEach((field, value) -> {
+            if (value instanceof Message inner) {
+                flatten(prefix + field.getName() + ".", inner, into);
+            } else {
+                into.put(prefix + field.getName(), value);
+            }
+        });
+    }
+
+    private static Stream<String> pathsOf(String prefix, Descriptor type) {
+        return type.getFields().stream()
+                .flatMap(field -> field.getType() == FieldDescriptor.Type.MESSAGE
+                        ? pathsOf(prefix + field.getName() + ".", field.getMessageType())
+                        : Stream.of(prefix + field.getName()));
+    }
+}
