@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import org.harbinger.api.Area;
 import org.harbinger.cluster.QuorumRead;
 import org.harbinger.cluster.ReadPoint;
@@ -64,6 +65,9 @@ public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
                 doubted.add(key);
             }
         }
+        if (!doubted.isEmpty()) {
+            LongStream.of(keys).filter(TouchedPlaces::isId).forEach(doubted::add);
+        }
         ReadPoint last = proof.lastPoint();
         LeaderTimestamp timestamp = last != null && nowNanos - last.askedAtNanos() < OLDEST_STAMP_NANOS
                 ? timestamp(last).heldUntil(nowNanos)
@@ -78,6 +82,9 @@ public record ReadProof(LeaderTimestamp timestamp, LongSet doubted) {
 
     /** Picks the doubted among a table's slots. Null if there are none. */
     public @Nullable IntPredicate doubtedSlots(SensorTable table) {
-        return doubted.isEmpty() ? null : slot -> doubted.contains(TouchedPlaces.key(table.lat(slot), table.lon(slot)));
+        return doubted.isEmpty()
+                ? null
+                : slot -> doubted.contains(TouchedPlaces.key(table.lat(slot), table.lon(slot)))
+                        && doubted.contains(TouchedPlaces.key(table.id(slot)));
     }
 }

@@ -18,13 +18,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells whether a command that is logged and not yet applied matters to a search of one area. A command's keys are the
  * places of the sensors that it changes. Each says whether the sensor may come, go or be described differently there, or only
- * gets a new reading or model. A charge shows in no answer.
+ * gets a new reading or model. One that gets a reading also has a key for its id, since many may share a place. A charge shows in
+ * no answer.
  */
 public final class TouchedPlaces implements LongPredicate {
     /** A key holds its degrees as floats, less the bit below. They are off by less than this. */
     private static final double SLACK_DEGREES = 3e-5;
 
     private static final long REGISTRATION = 1;
+
+    /** The upper half of an id's key. As a float it is NaN, and so no place's. */
+    private static final long ID = -1L << Integer.SIZE;
 
     private final Area area;
     private @Nullable Shape shape;
@@ -95,13 +99,15 @@ public final class TouchedPlaces implements LongPredicate {
     }
 
     private static long @Nullable [] keys(SensorTable table, int count, IntFunction<String> ids) {
-        long[] keys = new long[count];
-        for (int i = 0; i < keys.length; i++) {
-            int slot = table.slotOf(ids.apply(i));
+        long[] keys = new long[2 * count];
+        for (int i = 0; i < count; i++) {
+            String id = ids.apply(i);
+            int slot = table.slotOf(id);
             if (slot == SensorTable.NO_SLOT) {
                 return null;
             }
-            keys[i] = key(table.lat(slot), table.lon(slot));
+            keys[2 * i] = key(table.lat(slot), table.lon(slot));
+            keys[2 * i + 1] = key(id);
         }
         return keys;
     }
@@ -111,6 +117,14 @@ public final class TouchedPlaces implements LongPredicate {
                 | (Integer.toUnsignedLong(Float.floatToRawIntBits((float) lon)) & ~REGISTRATION);
     }
 
+    static long key(String id) {
+        return ID | Integer.toUnsignedLong(id.hashCode() << 1);
+    }
+
+    static boolean isId(long key) {
+        return (key & ID) == ID;
+    }
+
     /** Whether the command may change which sensors a search finds at that place. */
     static boolean isRegistration(long key) {
         return (key & REGISTRATION) != 0;
@@ -118,6 +132,9 @@ public final class TouchedPlaces implements LongPredicate {
 
     @Override
     public boolean test(long key) {
+        if (isId(key)) {
+            return false;
+        }
         if (shape == null) {
             shape = Shape.around(area);
         }

@@ -2,10 +2,12 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.search.LeaderTimestamp;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
@@ -66,6 +68,19 @@ class TouchedPlacesTest {
         return LongStream.of(TouchedPlaces.keys(table, command.build()))
                 .filter(TouchedPlaces::isRegistration)
                 .anyMatch(new TouchedPlaces(new Area.Circle(lat, lon, 0)));
+    }
+
+    @Test
+    void aPushPutsNoOtherSensorAtItsPlaceInDoubt() {
+        int busy = table.add(Sensor.of("busy", "parking-bay", "g", 51.5, -0.12), 1);
+        int quiet = table.add(Sensor.of("quiet", "parking-bay", "g", 51.5, -0.12), 1);
+        Command.Builder command = Command.newBuilder();
+        command.getObserveBuilder().addPushesBuilder().setId("busy");
+
+        ReadProof proof =
+                new ReadProof(new LeaderTimestamp(0, 0, 0), LongSet.of(TouchedPlaces.keys(table, command.build())));
+
+        assertThat(proof.doubtedSlots(table)).accepts(busy).rejects(quiet);
     }
 
     @Test
