@@ -111,6 +111,11 @@ public record BackedUp(
                 order);
     }
 
+    /** Whether the cluster already has its model and its order. */
+    boolean hasOrderOf(Registry.Registered now) {
+        return order.hasNewest() && order.equals(now.order()) && model.equals(now.model());
+    }
+
     /** Whether its model holds for the sensor as that is registered now. */
     boolean modelFits(Sensor now) {
         return now.kind().equals(sensor.kind())
@@ -172,7 +177,10 @@ public record BackedUp(
             carried.getOutOfServiceAtBuilder().setLatestMs(restoredMillis);
         }
         SavedOrders.restore(order, carried);
-        carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), LocationEpochs.sinceMillis(left))));
+        boolean wasElsewhere = left.hasPlace()
+                && !(left.getKind().equals(sensor.kind()) && LocationEpochs.isSamePlace(left, placeOf(sensor)));
+        long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
+        carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
         LostLedgers.add(liabilities, carried, intent.getSensor());
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

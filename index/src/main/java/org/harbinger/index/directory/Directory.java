@@ -297,18 +297,18 @@ public final class Directory implements Registry {
         return sensors.restore(rows, topology.cluster().getSeqFloor(), deadline).thenCompose(saved -> {
             Map<String, BackedUp> present = new LinkedHashMap<>();
             for (int i = 0; i < rows.size(); i++) {
-                if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
-                        && !isBlank(rows.get(i).sensor(), rows.get(i).model(), topology)) {
+                if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED && hasLearnt(rows.get(i), topology)) {
                     present.put(rows.get(i).sensor().id(), rows.get(i));
                 }
             }
             return unlearnt(List.copyOf(present.keySet()), topology, deadline)
                     .thenCompose(found -> models.put(
                             found.stream()
-                                    .flatMap(now -> Stream.ofNullable(present.get(now.id()))
-                                            .filter(row -> row.modelFits(now)))
-                                    .map(row ->
-                                            new ModelUpload(row.sensor().id(), row.modelAlone(kindOf(row, topology))))
+                                    .flatMap(now -> Stream.ofNullable(
+                                                    present.get(now.sensor().id()))
+                                            .filter(row -> row.modelFits(now.sensor()) && !row.hasOrderOf(now)))
+                                    .map(row -> new ModelUpload(
+                                            row.sensor().id(), row.modelAlone(kindOf(row, topology)), row.order()))
                                     .toList(),
                             deadline))
                     .thenCompose(_ -> leap.raise(
@@ -328,7 +328,7 @@ public final class Directory implements Registry {
     }
 
     /** Those with no reading and no upload. A blank model counts as none, since an earlier backup may have brought it. */
-    private CompletableFuture<List<Sensor>> unlearnt(List<String> ids, Topology topology, RetryDeadline deadline) {
+    private CompletableFuture<List<Registered>> unlearnt(List<String> ids, Topology topology, RetryDeadline deadline) {
         return registered(ids, false, deadline)
                 .thenCompose(found -> registered(
                         found.stream()
@@ -340,8 +340,12 @@ public final class Directory implements Registry {
                 .thenApply(unread -> unread.stream()
                         .filter(now -> now.reading() == null
                                 && (now.modelVersion() == 0 || isBlank(now.sensor(), now.model(), topology)))
-                        .map(Registered::sensor)
                         .toList());
+    }
+
+    private static boolean hasLearnt(BackedUp row, Topology topology) {
+        return !isBlank(row.sensor(), row.model(), topology)
+                || (row.order().hasNewest() && !row.model().isEmpty());
     }
 
     private static boolean isBlank(Sensor sensor, ByteString model, Topology topology) {

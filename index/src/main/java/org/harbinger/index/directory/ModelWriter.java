@@ -149,6 +149,7 @@ final class ModelWriter {
                                 .setId(uploads.get(i).id())
                                 .setCell(home.getCell())
                                 .setModel(uploads.get(i).model())
+                                .setOrder(uploads.get(i).order())
                                 .setVersion(Math.toIntExact(sensor.modelVersion() + 1))
                                 .setSensorVersion(sensor.version())
                                 .build()));

@@ -14,6 +14,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorEstimate;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.index.calls.RetryDeadline;
+import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.shard.wire.SavedOrder;
@@ -86,8 +87,12 @@ public interface Registry {
      */
     record Charges(long lastSeq, @Nullable OpenCharge open, boolean mayHoldArm) {}
 
-    /** One sensor's model, in the forecaster's format. */
-    record ModelUpload(String id, ByteString model) {}
+    /** One sensor's model, in the forecaster's format. Only a restore gives an {@code order}. */
+    record ModelUpload(String id, ByteString model, SavedOrder order) {
+        public ModelUpload(String id, ByteString model) {
+            this(id, model, SavedOrders.NONE);
+        }
+    }
 
     /** Some sensors, and the cursor of the next page if there is one. A page before the last may be empty. */
     record Page(List<Registered> sensors, @Nullable String next) {}

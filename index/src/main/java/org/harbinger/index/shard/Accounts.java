@@ -48,6 +48,7 @@ public final class Accounts {
         if (!state.time.getRecovering()) {
             anchor(state, entry.getSeenChange());
         }
+        UnrecordedMoves.date(state);
         if (entry.getUndates()) {
             Misdating.undate(state);
         }

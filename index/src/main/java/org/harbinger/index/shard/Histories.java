@@ -5,8 +5,11 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.ReadingOrder.Order;
+import org.harbinger.index.shard.wire.Pushed;
+import org.harbinger.index.shard.wire.SavedOrder;
 
 /** Takes an uploaded model. Its habits always count, and its last value is an {@link Observation} like any other. */
 final class Histories {
@@ -15,15 +18,17 @@ final class Histories {
 
     private Histories() {}
 
-    /** The model must be valid. shard.proto explains {@code sparesUndated}. */
-    static void take(ShardState state, int slot, byte[] uploaded, boolean sparesUndated) {
+    /** The model must be valid. shard.proto explains {@code saved} and {@code sparesUndated}. */
+    static void take(ShardState state, int slot, byte[] uploaded, SavedOrder saved, boolean sparesUndated) {
         Kind kind = state.contents.kind();
         Forecaster forecaster = state.contents.forecaster();
         byte[] model = withoutFalseEvidence(state, slot, uploaded, sparesUndated);
         long lastReadMillis = forecaster.lastReadMillis(slot);
         Habits.LastValue end = state.saferRules ? Habits.lastValue(kind, model) : null;
         boolean counts = true;
-        if (end != null) {
+        if (state.saferRules && saved.hasNewest() && takeOrder(state, slot, saved)) {
+            counts = NewestObservation.of(saved.getNewest()).isValue();
+        } else if (end != null) {
             Observation seen = new Observation(
                     Source.HISTORY, end.value(), TimeInterval.at(end.atMillis()), end.atMillis(), HEARD_MILLIS);
             Order order = ReadingOrder.admit(state, slot, seen);
@@ -41,6 +46,30 @@ final class Histories {
                 ShownReadings.storeInService(state.table, slot);
             }
         }
+    }
+
+    /** For a sensor that was registered before its restore. Says whether the backup has the newest that it has said. */
+    private static boolean takeOrder(ShardState state, int slot, SavedOrder saved) {
+        NewestObservation newest = NewestObservation.of(saved.getNewest());
+        TimeInterval when = newest.when();
+        double value = saved.hasOutOfServiceAt() ? Double.NaN : newest.value();
+        Observation seen = new Observation(Source.MIXED, value, when, when.earliestMillis(), HEARD_MILLIS);
+        if (ReadingOrder.admit(state, slot, seen) != Order.LATER) {
+            return false;
+        }
+        state.newest.set(slot, newest);
+        if (saved.hasOutOfServiceAt()) {
+            state.table.setAnsweredOut(slot, SensorRows.interval(saved.getOutOfServiceAt()));
+        } else if (!seen.isOutOfService()) {
+            // What the shard holds is older, and the backup's model may have no readings to replace it.
+            ShownReadings.storeInService(state.table, slot);
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+        }
+        Pushed pushed = saved.getPushed();
+        if (pushed.getLastMs() > state.uplinks.lastMillis(slot)) {
+            state.uplinks.set(slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust()));
+        }
+        return true;
     }
 
     /** Leaves only the habits of a model that ends before the sensor's last move, or in a value that it cannot have measured. */

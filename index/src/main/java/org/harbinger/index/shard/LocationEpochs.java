@@ -17,10 +17,15 @@ public final class LocationEpochs {
     /** A place that changes by less was only measured again. */
     private static final double SAME_PLACE_METERS = 10;
 
+    /** After this many places with no reading, the next counts as a move. */
+    private static final int MOST_VISITED = 16;
+
     private static final long STAY_BYTES = 130;
+    private static final long POINT_BYTES = 48;
     private static final LocationEpoch NEVER_MOVED = LocationEpoch.getDefaultInstance();
 
     private final Int2ObjectMap<LocationEpoch> bySlot;
+    private long visitedPoints;
 
     LocationEpochs() {
         this(new Int2ObjectOpenHashMap<>());
@@ -66,10 +71,13 @@ public final class LocationEpochs {
                 .contains(other.getLat(), other.getLon());
     }
 
-    /** Whether small moves, with one more to {@code place}, add up to a large one. */
+    /** Whether small moves, with one more to {@code place}, add up to a large one. A sample may be from any place on the way. */
     static boolean strays(Carried carried, Point place) {
         LocationEpoch stay = current(carried);
-        return stay.hasStart() && !isNear(stay.getStart(), place);
+        boolean tooMany = stay.getVisitedCount() >= MOST_VISITED && !place.equals(carried.getPlace());
+        return (stay.hasStart() && !isNear(stay.getStart(), place))
+                || tooMany
+                || stay.getVisitedList().stream().anyMatch(visited -> !isNear(visited, place));
     }
 
     /** A reading from after the last small move was taken at the present place, so the next are measured from there. */
@@ -85,13 +93,19 @@ public final class LocationEpochs {
     }
 
     /** Notes that a sensor was put at {@code place}, which may still count as the {@code same} as the one that it carried. */
-    void placed(int slot, Carried carried, Point place, boolean same, long atMillis) {
+    void placed(int slot, Carried carried, Point place, boolean same, long atMillis, boolean saferRules) {
         if (!same) {
             set(slot, since(atMillis));
         } else if (!place.equals(carried.getPlace())) {
             LocationEpoch stay = current(carried);
             Point start = stay.hasStart() ? stay.getStart() : carried.getPlace();
-            set(slot, stay.toBuilder().setStart(start).setNudgedAtMs(atMillis).build());
+            LocationEpoch.Builder next = stay.toBuilder().setStart(start).setNudgedAtMs(atMillis);
+            if (saferRules
+                    && !start.equals(carried.getPlace())
+                    && !stay.getVisitedList().contains(carried.getPlace())) {
+                next.addVisited(carried.getPlace());
+            }
+            set(slot, next.build());
         }
     }
 
@@ -125,11 +139,13 @@ public final class LocationEpochs {
         if (stay.equals(NEVER_MOVED)) {
             forget(slot);
         } else {
+            visitedPoints += stay.getVisitedCount() - get(slot).getVisitedCount();
             bySlot.put(slot, stay);
         }
     }
 
     void forget(int slot) {
+        visitedPoints -= get(slot).getVisitedCount();
         bySlot.remove(slot);
     }
 
@@ -139,6 +155,6 @@ public final class LocationEpochs {
     }
 
     long heapBytes() {
-        return bySlot.size() * STAY_BYTES;
+        return bySlot.size() * STAY_BYTES + visitedPoints * POINT_BYTES;
     }
 }

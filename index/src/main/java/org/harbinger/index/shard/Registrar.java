@@ -277,7 +277,9 @@ final class Registrar {
                 && carried.getKind().equals(state.kindSpec.getName())
                 && LocationEpochs.isSamePlace(carried, place);
         if (command.getNotesStays() && carried.hasPlace()) {
-            state.locationEpochs.placed(slot, carried, place, same, command.getAtMs());
+            state.locationEpochs.placed(slot, carried, place, same, command.getAtMs(), state.saferRules);
+        } else if (state.saferRules && UnrecordedMoves.hasLostItsPlace(carried) && !state.time.getRecovering()) {
+            state.locationEpochs.set(slot, LocationEpochs.since(command.getAtMs()));
         }
         state.openCharges.computeIfPresent(
                 table.id(slot),
@@ -370,7 +372,7 @@ final class Registrar {
         } catch (Refusal | IllegalArgumentException problem) {
             return invalid(problem);
         }
-        Histories.take(state, slot, model, sparesUndated);
+        Histories.take(state, slot, model, upload.getOrder(), sparesUndated);
         state.modelVersions.set(slot, upload.getVersion());
         return RowResult.newBuilder().setModelVersion(upload.getVersion()).build();
     }

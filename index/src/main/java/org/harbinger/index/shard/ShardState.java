@@ -82,6 +82,8 @@ public final class ShardState {
     boolean saferRules;
     /** See {@link Comparison}. Replicas may differ in it. */
     boolean compared;
+    /** When this process began to hold the shard, on its monotonic clock. It is not stored. */
+    long heldSinceNanos;
 
     ShardTime time;
     UploadKindModel kindModel;
@@ -166,9 +168,9 @@ public final class ShardState {
         return ArmBudgets.readsPerHour(this, slot);
     }
 
-    /** Whether some ledger is waiting for a fresh tick. */
+    /** Whether some ledger is waiting for a fresh tick, or some move for a date. */
     public boolean needsTick() {
-        return !unanchored.isEmpty() && !time.getRecovering();
+        return (!unanchored.isEmpty() && !time.getRecovering()) || time.getHasUnrecordedMoves();
     }
 
     /** Whether the slot's ledger and reading may change here: it is live, and neither leaving nor being split off. */
@@ -187,6 +189,7 @@ public final class ShardState {
     void takeSaferRules() {
         saferRules = true;
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
+        UnrecordedMoves.note(this);
     }
 
     /** For a sensor whose readings came without their order. */

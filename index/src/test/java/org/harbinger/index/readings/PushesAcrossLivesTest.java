@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("fast")
 class PushesAcrossLivesTest {
     private TestCluster cluster = new TestCluster(1, 3);
+    private List<Sensor> importedFirst = List.of();
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -135,6 +136,40 @@ class PushesAcrossLivesTest {
         assertThat(push(earlier).reading()).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldKeepTheOrderOfASensorThatWasImportedBeforeTheRestore(boolean broken) {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        long nowMillis = cluster.sim.nowMillis();
+        PushedReading value = PushedReading.of("d", 12, nowMillis - (broken ? 20_000 : 0));
+        PushedReading out = PushedReading.outOfService("d", nowMillis - (broken ? 0 : 20_000));
+        push(value);
+        push(out);
+        importedFirst = List.of(dock(51.5));
+
+        backUpAndRestore(true);
+
+        assertThat(push(broken ? value : out).answeredOutOfService()).isEqualTo(broken);
+    }
+
+    @Test
+    void shouldTakeNoPushFromWhereARestoredIdWasBeforeItsRemoval() {
+        cluster.await(cluster.registry().put(dock(51.5)));
+        cluster.settle();
+        push(PushedReading.of("d", 0, cluster.sim.nowMillis()));
+        List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
+        cluster.await(cluster.registry().put(dock(51.55)));
+        cluster.runSeconds(2);
+        PushedReading elsewhere = PushedReading.of("d", 40, cluster.sim.nowMillis());
+        push(elsewhere);
+        cluster.await(cluster.registry().delete("d"));
+
+        restore(saved, false);
+
+        assertThat(push(elsewhere).reading().value()).isZero();
+    }
+
     @Test
     void shouldRefuseADamagedOrder() {
         SavedOrder.Builder unknownSource = SavedOrder.newBuilder();
@@ -146,13 +181,17 @@ class PushesAcrossLivesTest {
     }
 
     private void backUpAndRestore(boolean newCluster) {
-        List<BackedUp> saved = cluster.listAll().stream().map(BackedUp::of).toList();
+        restore(cluster.listAll().stream().map(BackedUp::of).toList(), newCluster);
+    }
+
+    private void restore(List<BackedUp> saved, boolean newCluster) {
         cluster.runSeconds(60);
         if (newCluster) {
             long nowNanos = cluster.sim.nowNanos();
             cluster = new TestCluster(2, 1);
             cluster.sim.runFor(Duration.ofNanos(nowNanos - cluster.sim.nowNanos()));
         }
+        importedFirst.forEach(sensor -> cluster.await(cluster.registry().put(sensor)));
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(1_000));
         cluster.await(cluster.admin().restoreSensors(saved));

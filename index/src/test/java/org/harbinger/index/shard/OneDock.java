@@ -204,7 +204,7 @@ final class OneDock {
         return carried;
     }
 
-    private void place(Carried carried) {
+    void place(Carried carried) {
         Registration.Builder placed = row.setVersion(row.getVersion() + 1).clone();
         new Registrar(state, 0)
                 .place(Place.newBuilder()

@@ -6,6 +6,7 @@ import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_NEWEST;
 
+import org.harbinger.index.shard.wire.Carried;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,6 +198,51 @@ class ReadingOrderTest {
         dock.answer(dock.charge(false), OUT, 600_000, dock.nowMillis);
 
         assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void nothingFollowsASensorThatStepsOutAndBackPastItsStart() {
+        dock.moveToAnotherShard(9 / 111_195.0, 0);
+        dock.run(1_000);
+        dock.push(OUT, dock.nowMillis);
+        dock.run(1_000);
+        dock.moveToAnotherShard(0, 0);
+        assertThat(dock.evidence()).isEqualTo("out of service");
+
+        dock.moveToAnotherShard(-9 / 111_195.0, 0);
+        dock.push(12, dock.nowMillis - 500);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void aRecoveryLetsNoOlderOutOfServiceUndoARead() {
+        dock.answer(dock.charge(false), 12);
+        dock.distrust(false);
+
+        dock.push(OUT, dock.nowMillis - 120_000);
+
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    @Test
+    void aSensorThatMayHaveMovedUnrecordedTakesOnlySamplesFromAfterTheUpgrade() {
+        dock.setCapacity(50);
+        dock.state.takeSaferRules();
+        assertThat(dock.state.needsTick()).isTrue();
+        dock.charge(false);
+        dock.run(20_000);
+
+        assertThat(dock.push(9, dock.nowMillis - 30_000)).isEqualTo(PUSH_FATE_KNOWN);
+        assertThat(dock.push(9, dock.nowMillis - 10_000)).isEqualTo(PUSH_FATE_NEWEST);
+    }
+
+    @Test
+    void anIdWhoseTombstoneHasNoPlaceTakesNoEarlierSample() {
+        dock.state = PushesTest.opened();
+        dock.place(Carried.newBuilder().setLastSeq(3).build());
+
+        assertThat(dock.push(9, dock.nowMillis - 1_000)).isEqualTo(PUSH_FATE_KNOWN);
     }
 
     @Test
