@@ -21,7 +21,6 @@ final class DateWatch {
     /** The latest date that earlier leaders gave. */
     private final long inheritedMillis;
 
-    private boolean hasAdoptedInherited;
     private OptionalLong knownLossNanos = OptionalLong.empty();
 
     DateWatch(ServerClock clock, ShardState state) {
@@ -35,12 +34,9 @@ final class DateWatch {
 
     /** Call it about once a second. */
     boolean findsWrongDates(ShardState state) {
-        // Earlier leaders dated by the time that this one starts with, so its step back spoils their dates too.
-        if (!hasAdoptedInherited && clock.isCompared() && !clock.isInDoubt()) {
-            hasAdoptedInherited = true;
-            if (inheritedMillis != Long.MIN_VALUE) {
-                noteDating();
-            }
+        // Earlier leaders dated by this time, and pushes are accepted by it, so its step back spoils their dates too.
+        if (clock.isCompared() && !clock.isInDoubt()) {
+            noteDating();
         }
         long leadMillis = leadMillis();
         boolean wentBack = datedLeadMillis > leadMillis + EvidenceAge.SKEW_MILLIS;
@@ -50,7 +46,16 @@ final class DateWatch {
             datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
         }
         boolean lostTrack = findsLossOfTrack(leadMillis);
-        return wentBack || lostTrack || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+        return wentBack
+                || lostTrack
+                || missedStepBack(state)
+                || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+    }
+
+    /** The cluster's time may have gone back while the shard had no leader, or one that was replaced before it could log that. */
+    private boolean missedStepBack(ShardState state) {
+        ServerClock.StepBack step = clock.stepBack();
+        return step != null && Misdating.missed(state, step.sinceNanos(), step.sinceMillis(), clock.wallMillis());
     }
 
     /** The shard may have had no leader since an earlier loss. One that has dated an observation since then has dealt with it. */

@@ -35,6 +35,9 @@ final class LeaderTerm {
     /** The most that a change of leader adds to a sensor's wait, beyond the time without one. */
     private static final long MOST_UNSAVED_MILLIS = 10_000;
 
+    /** The server whose return let this one be elected may settle a dispute about the time, once the clocks are next compared. */
+    private static final long DISPUTE_WAIT_NANOS = 3_000_000_000L;
+
     private final long id;
     private final Group group;
     private final ServerClock clock;
@@ -75,7 +78,10 @@ final class LeaderTerm {
                 && group.status().voters().size() == 1) {
             clock.noteLeadingAlone();
         }
-        return start != null && !clock.isInDoubt();
+        Start from = start;
+        return from != null
+                && !clock.isInDoubt()
+                && !(clock.isDisputed() && clock.monotonicNanos() - from.nanos < DISPUTE_WAIT_NANOS);
     }
 
     /** Stops the clock if the log now shows another term. */

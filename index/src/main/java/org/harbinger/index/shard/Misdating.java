@@ -39,7 +39,21 @@ public final class Misdating {
         return latestMillis;
     }
 
+    /**
+     * Whether the shard has not been undated for a step back that came after a moment. A server says nothing of a shard that it did
+     * not hold then, which may be younger than the step, or of a cluster that the server had yet to join.
+     */
+    public static boolean missed(ShardState state, long sinceNanos, long sinceMillis, long nowMillis) {
+        long undatedMillis = state.time.getUndatedAtMs();
+        return state.saferRules
+                && state.heldSinceNanos - sinceNanos <= 0
+                && (undatedMillis < sinceMillis - EvidenceAge.SKEW_MILLIS
+                        || undatedMillis > nowMillis + EvidenceAge.SKEW_MILLIS);
+    }
+
     static void undate(ShardState state) {
+        state.time =
+                state.time.toBuilder().setUndatedAtMs(state.time.getWallMs()).build();
         IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
             boolean restsOnReading = restsOnReading(state, slot);
             state.unvouch(slot);

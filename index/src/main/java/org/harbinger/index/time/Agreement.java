@@ -71,6 +71,10 @@ record Agreement(int asked, List<Answer> answers) {
         return !time.confirmed && count(answer -> !answer.mayBeBehind && answer.own - time.lead >= APART_MILLIS) > 0;
     }
 
+    boolean anyDiffersFrom(long lead) {
+        return count(answer -> !isNear(answer.own, lead)) > 0;
+    }
+
     /** Whether every server that answered keeps this time. */
     boolean allKeep(long lead) {
         return answers.stream().allMatch(answer -> answer.keeps(lead));

@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.time.Agreement.Choice;
 import org.harbinger.index.time.wire.Times;
@@ -11,6 +12,7 @@ import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.harbinger.runtime.SteadyClock;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,8 @@ public final class ServerClock implements Clock {
     private static final long LOOK_PERIOD_NANOS = 200_000_000;
     private static final long ASK_PERIOD_MILLIS = 2_000;
     private static final long LOST_TRACK_NANOS = 5_000_000_000L;
+    /** Two looks and a little, and less than a server takes to restart. */
+    private static final long BORROW_MILLIS = 500;
 
     /**
      * @param sleptMillis the part of the suspends' length that is no longer in doubt
@@ -37,6 +41,9 @@ public final class ServerClock implements Clock {
      * @param mayBeBehind see time.proto
      */
     private record Judged(Choice time, long sleptMillis, long wallLeadMillis, boolean mayBeBehind) {}
+
+    /** The time that most servers keep has gone back since this moment. The second figure is the moment by the new time. */
+    public record StepBack(long sinceNanos, long sinceMillis) {}
 
     private final Clock system;
     private final Loop loop;
@@ -50,6 +57,10 @@ public final class ServerClock implements Clock {
     private volatile boolean compared;
     private volatile boolean firstAnswerAgreed;
     private volatile boolean leadsAlone;
+    private volatile boolean disputed;
+    private volatile @Nullable StepBack stepBack;
+    /** While it goes by another server's time that has no majority: when that server must have been heard again. */
+    private volatile OptionalLong borrowedUntilMillis = OptionalLong.empty();
 
     // Only for the loop.
     private int round;
@@ -59,11 +70,13 @@ public final class ServerClock implements Clock {
     private boolean unanswered = true;
     private boolean everAnswered;
     private boolean goesByOthers;
+    private long agreedLeadMillis = Long.MIN_VALUE;
+    private long agreedAtMillis;
 
     public ServerClock(Host host, Rpc rpc) {
         this.system = host.clock();
         this.loop = host.networkLoop();
-        this.witnesses = new Witnesses(rpc, this::monotonicMillis, host.newRandom());
+        this.witnesses = new Witnesses(rpc, loop, this::monotonicMillis, host.newRandom());
         this.steady = new SteadyClock(system);
         this.carried = new CarriedTime(host, steady);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
@@ -102,10 +115,27 @@ public final class ServerClock implements Clock {
         return doubtedMillis(judged) > 0;
     }
 
-    /** A server that has just started gives none until another has agreed with its time, or all have had their say. */
+    /**
+     * A server that has just started gives none until another has agreed with its time, or all have had their say. Nor does one that
+     * has taken its time from a server which has since fallen silent, and may be back with a better clock.
+     */
     @Override
     public boolean givesAges() {
-        return (compared || firstAnswerAgreed) && !isInDoubt() && !hasJustLostTrack();
+        OptionalLong borrowed = borrowedUntilMillis;
+        return (compared || firstAnswerAgreed)
+                && !isInDoubt()
+                && !hasJustLostTrack()
+                && (borrowed.isEmpty() || monotonicMillis() < borrowed.getAsLong());
+    }
+
+    /** Whether the servers that it hears keep different times, of which none has a majority. */
+    public boolean isDisputed() {
+        return disputed;
+    }
+
+    /** The last one that this process has seen. */
+    public @Nullable StepBack stepBack() {
+        return stepBack;
     }
 
     /**
@@ -168,7 +198,10 @@ public final class ServerClock implements Clock {
         if (!inDoubt) {
             followDrift(known, ownLeadMillis, wallLeadMillis, sleptMillis);
         }
-        boolean due = inDoubt || unanswered || monotonicMillis() - askedMillis >= ASK_PERIOD_MILLIS;
+        boolean due = inDoubt
+                || unanswered
+                || borrowedUntilMillis.isPresent()
+                || monotonicMillis() - askedMillis >= ASK_PERIOD_MILLIS;
         if (asking ? sleptMillis != sleptWhenAskedMillis : due) {
             ask(sleptMillis);
         }
@@ -189,7 +222,7 @@ public final class ServerClock implements Clock {
         askedMillis = monotonicMillis();
         sleptWhenAskedMillis = sleptMillis;
         var _ = witnesses
-                .ask(judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : this::noteFirst)
+                .ask(leadOf(steady), judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : this::noteFirst)
                 .thenAcceptAsync(
                         all -> {
                             if (thisRound == round) {
@@ -260,7 +293,22 @@ public final class ServerClock implements Clock {
                     time.lead() > own ? "behind" : "ahead of");
         }
         goesByOthers = !ownStands;
+        disputed = !time.confirmed() && others.anyDiffersFrom(own);
+        // Only a pair can afford to ask so often.
+        boolean borrowed = goesByOthers && !time.confirmed() && heard.answers().size() == 1;
+        borrowedUntilMillis = borrowed ? OptionalLong.of(monotonicMillis() + BORROW_MILLIS) : OptionalLong.empty();
+        if (time.confirmed()) {
+            noteAgreed(time.lead());
+        }
         return true;
+    }
+
+    private void noteAgreed(long leadMillis) {
+        if (agreedLeadMillis > leadMillis + EvidenceAge.SKEW_MILLIS) {
+            stepBack = new StepBack(agreedAtMillis * 1_000_000, agreedAtMillis + leadMillis);
+        }
+        agreedLeadMillis = leadMillis;
+        agreedAtMillis = askedMillis;
     }
 
     /** A wall clock that was wrong shows a suspend only by what it has gained. One that has just been set right shows none. */

@@ -14,35 +14,66 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.time.wire.Times;
+import org.harbinger.runtime.Loop;
 
-/** Asks a few other servers for the time. It keeps to the same few while they agree, and so to a few connections. For one loop. */
+/**
+ * Asks a few other servers for the time. It keeps to the same few for a minute while they agree, and so to a few connections. A few can
+ * all be wrong alike, so if any of them differs from this server, every server is asked. For one loop.
+ */
 final class Witnesses {
     private static final Duration ASK_TIMEOUT = Duration.ofMillis(500);
     private static final int MOST_ASKED = 4;
+    private static final int ROUNDS_A_DRAW = 30;
 
     private final Rpc rpc;
+    private final Loop loop;
     private final LongSupplier monotonicMillis;
     private final RandomGenerator random;
     private List<String> chosen = List.of();
+    private int roundsLeft;
 
-    Witnesses(Rpc rpc, LongSupplier monotonicMillis, RandomGenerator random) {
+    Witnesses(Rpc rpc, Loop loop, LongSupplier monotonicMillis, RandomGenerator random) {
         this.rpc = rpc;
+        this.loop = loop;
         this.monotonicMillis = monotonicMillis;
         this.random = random;
     }
 
     /** {@code onAnswer} hears of each answer as it comes. Both it and the result run on any thread. */
-    CompletableFuture<Agreement> ask(boolean sameAgain, Consumer<Agreement> onAnswer) {
+    CompletableFuture<Agreement> ask(long ownLeadMillis, boolean sameAgain, Consumer<Agreement> onAnswer) {
         var book = rpc.addresses().keySet();
-        if (!sameAgain || chosen.size() < MOST_ASKED || !book.containsAll(chosen)) {
-            List<String> others = new ArrayList<>(book);
-            others.remove(rpc.self());
+        boolean drawDue = book.size() > MOST_ASKED + 1 && --roundsLeft <= 0;
+        if (!sameAgain || drawDue || chosen.size() < MOST_ASKED || !book.containsAll(chosen)) {
+            List<String> others = others();
             Collections.shuffle(others, random);
             chosen = List.copyOf(others.subList(0, Math.min(MOST_ASKED, others.size())));
+            roundsLeft = ROUNDS_A_DRAW;
         }
-        int asked = chosen.size();
+        CompletableFuture<Agreement> few = ask(chosen, onAnswer);
+        if (book.size() <= MOST_ASKED + 1) {
+            return few;
+        }
+        return few.thenComposeAsync(
+                heard -> {
+                    if (!heard.anyDiffersFrom(ownLeadMillis)) {
+                        return CompletableFuture.completedFuture(heard);
+                    }
+                    roundsLeft = 0;
+                    return ask(others(), _ -> {});
+                },
+                loop);
+    }
+
+    private List<String> others() {
+        List<String> others = new ArrayList<>(rpc.addresses().keySet());
+        others.remove(rpc.self());
+        return others;
+    }
+
+    private CompletableFuture<Agreement> ask(List<String> servers, Consumer<Agreement> onAnswer) {
+        int asked = servers.size();
         return Futures.each(
-                        chosen,
+                        servers,
                         server -> ask(server).thenApply(answer -> {
                             answer.ifPresent(one -> onAnswer.accept(new Agreement(asked, List.of(one))));
                             return answer;

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class BurnTest {
@@ -36,7 +35,6 @@ class BurnTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/pair-keeps-wrong-time.md", withExceptions = AssertionError.class)
     void twoServersGiveTrueAgesJustAfterAWrongClockIsPutRight() {
         assertThat(Burn.run(15_880_179, _ -> {}).failures()).isEmpty();
     }
