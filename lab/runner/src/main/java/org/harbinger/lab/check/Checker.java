@@ -63,8 +63,8 @@ public final class Checker {
     }
 
     /** A push has been acknowledged. Times are Unix times. */
-    public void pushed(int sensor, long takenMillis, long sentMillis, long acknowledgedMillis) {
-        pushes.add(sensor, takenMillis, sentMillis, acknowledgedMillis);
+    public void pushed(int sensor, double value, long takenMillis, long sentMillis, long acknowledgedMillis) {
+        pushes.add(sensor, value, takenMillis, sentMillis, acknowledgedMillis);
     }
 
     public void exchange(QueryRecord exchange) {

@@ -1,23 +1,32 @@
 package org.harbinger.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.harbinger.api.Label;
+import org.harbinger.api.Reading;
 import org.harbinger.api.Rows;
 import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.Roster;
 
 /**
- * An acknowledged push is not lost, and nothing older replaces it: no later answer rests on older evidence. A move may drop it, and
- * a restore or a forced recovery may go back before it.
+ * An acknowledged push is not lost, and nothing older replaces it: no later answer rests on older evidence, shows another value for its
+ * time, or verifies an earlier value that differs. That holds for armed sensors too. A move may drop it, and a restore or a forced recovery may go back before it.
  */
 final class SavedPushes {
-    /** Servers' clocks may differ by 5 s, and a report's date allows 10 s for its radio. */
-    private static final long SLACK_MILLIS = 16_000;
+    /** Servers' clocks may differ by 5 s, and an age is in whole seconds. */
+    private static final long SLACK_MILLIS = 6_000;
+
+    /** A server whose time is further than this from the others' goes by theirs. */
+    private static final long AGREED_MILLIS = 2_000;
+
+    private static final long MOVE_SLACK_MILLIS = 16_000;
 
     /** Only a forced recovery or a restore makes numbers leap this far. */
     private static final long LEAST_LEAP = 1 << 20;
 
-    private record Saved(long takenMillis, long acknowledgedMillis) {}
+    private record Saved(double value, long takenMillis, long acknowledgedMillis) {}
 
     private final Findings findings = new Findings();
     private final Int2ObjectMap<Saved> newest = new Int2ObjectOpenHashMap<>();
@@ -31,10 +40,10 @@ final class SavedPushes {
         this.labels = labels;
     }
 
-    void add(int sensor, long takenMillis, long sentMillis, long acknowledgedMillis) {
+    void add(int sensor, double value, long takenMillis, long sentMillis, long acknowledgedMillis) {
         Saved known = newest.get(sensor);
         if (sentMillis > restoredMillis && (known == null || known.takenMillis < takenMillis)) {
-            newest.put(sensor, new Saved(takenMillis, acknowledgedMillis));
+            newest.put(sensor, new Saved(value, takenMillis, acknowledgedMillis));
         }
     }
 
@@ -58,7 +67,8 @@ final class SavedPushes {
                     && binds(saved, sensors[row], page)) {
                 findings.countCase();
                 long ageMillis = 1000L * rows.ageSeconds(row);
-                if (ageMillis > page.receivedMillis() - saved.takenMillis + SLACK_MILLIS) {
+                if (ageMillis > page.receivedMillis() - saved.takenMillis + SLACK_MILLIS
+                        || contradicts(rows, row, saved)) {
                     String shown = rows.id(row) + " shows " + rows.reading(row) + " with age_s " + ageMillis / 1000;
                     findings.violation(() -> shown + " at " + page.receivedMillis() + ", after the push " + saved);
                 }
@@ -66,9 +76,17 @@ final class SavedPushes {
         }
     }
 
+    private static boolean contradicts(Rows rows, int row, Saved saved) {
+        Reading shown = requireNonNull(rows.reading(row));
+        boolean verifiesEarlier =
+                rows.label(row) == Label.VERIFIED_MATCH && shown.takenAtMillis() < saved.takenMillis - AGREED_MILLIS;
+        return (verifiesEarlier || (shown.takenAtMillis() == saved.takenMillis && rows.label(row) != Label.UNCHECKED))
+                && (float) shown.value() != (float) saved.value;
+    }
+
     private boolean binds(Saved saved, int sensor, ReceivedPage page) {
         // A wrong clock may have dated an earlier move in the future.
-        long movedFromMillis = labels.hasSeenWrongClocks() ? 0 : saved.takenMillis - SLACK_MILLIS;
+        long movedFromMillis = labels.hasSeenWrongClocks() ? 0 : saved.takenMillis - MOVE_SLACK_MILLIS;
         return saved.acknowledgedMillis < page.askedMillis()
                 && !labels.isTimeUnknown(saved.takenMillis, page.receivedMillis())
                 && !roster.isWrittenTo(sensor, movedFromMillis, page.receivedMillis());
