@@ -189,6 +189,9 @@ public final class MetadataAdmin implements Admin {
                         MetadataWriter.TOKEN,
                         topology -> List.of(
                                 Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash))))
+                // A server that has not heard of it would give way to a recovery with the old token.
+                .thenCompose(saved ->
+                        new Announcer(host, metadata, watch).announce(saved).thenApply(_ -> saved))
                 .thenCompose(saved -> directory
                         .fenceAll(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS))
                         .exceptionally(failure -> {

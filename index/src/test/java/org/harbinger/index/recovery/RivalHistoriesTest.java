@@ -43,7 +43,6 @@ class RivalHistoriesTest {
         cluster.machine("s2").losePower();
         cluster.runSeconds(15);
         cluster.await(cluster.admin().setOperatorTokenHash("real"));
-        cluster.runSeconds(1);
 
         recoverBehindItsBack(List.of("s2"), List.of("s0", "s1"), reboots);
 
