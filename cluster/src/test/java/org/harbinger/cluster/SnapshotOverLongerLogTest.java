@@ -21,6 +21,25 @@ class SnapshotOverLongerLogTest {
 
     @Test
     void aFollowerKeepsWhatItHasAcknowledgedBeyondAnOfferedSnapshot() {
+        offerASnapshotToAFollowerWithALongerLog();
+        runMillis(3_000);
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(4);
+    }
+
+    @Test
+    void itKeepsThatOnItsDiskToo() {
+        offerASnapshotToAFollowerWithALongerLog();
+        cluster.crash("b", "c");
+        a.disk().wipe();
+        network.heal();
+
+        cluster.names.forEach(cluster::boot);
+
+        assertThat(cluster.read("b", GROUP)).isEqualTo(4);
+    }
+
+    private void offerASnapshotToAFollowerWithALongerLog() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.await(cluster.on("a").moveLeader(GROUP, cluster.names, "a", RegisterCluster.PATIENCE));
         cluster.write("a", GROUP, 1);
@@ -52,9 +71,6 @@ class SnapshotOverLongerLogTest {
         runMillis(50);
         a.crash();
         network.mend(c, b);
-        runMillis(3_000);
-
-        assertThat(cluster.read("b", GROUP)).isEqualTo(4);
     }
 
     private CompletableFuture<?> propose(long value) {
