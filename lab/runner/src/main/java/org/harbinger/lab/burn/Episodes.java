@@ -37,7 +37,11 @@ final class Episodes {
         return operator;
     }
 
-    /** Call it once the replay is set up. */
+    void setUp() {
+        replay.setUp(plan.has(FaultKind.LONE_FOUNDER) ? fleet.foundAlone(replay.client()) : () -> {});
+    }
+
+    /** Call it after {@link #setUp}. */
     void schedule() {
         log.accept("the cluster is " + fleet);
         if (plan.has(FaultKind.HANG_UPS)) {

@@ -72,10 +72,20 @@ enum FaultKind {
     /** One is lost for good, and some or all of the others are killed and start again. */
     REPLACE_BESIDE_RESTARTS,
     /** The leader pauses with a write under way, and a follower comes back on an old disk. */
-    OLD_DISK_BESIDE_PAUSE;
+    OLD_DISK_BESIDE_PAUSE,
+
+    // Only forking seeds draw those that follow. Each invites a second history.
+
+    /** All lose power. The founder starts first, on a copy of its folder from when it was alone. */
+    LONE_FOUNDER,
+    /** As {@link #LOST_RETURNS}. In a seed with this kind, all the lost servers start after each recovery, and cannot reach the rest. */
+    OLD_CLUSTER;
 
     /** The lowest seed that draws it. Lower ones keep the plans under which some of them once failed. */
     long firstSeed() {
+        if (compareTo(LONE_FOUNDER) >= 0) {
+            return Plan.FIRST_FORKING_SEED;
+        }
         if (compareTo(TWO_LOSE_POWER) >= 0) {
             return Plan.FIRST_LARGE_SEED;
         }

@@ -20,6 +20,9 @@ record Plan(long seed, List<Episode> episodes) {
     /** From here on they have four to nine servers, and also draw faults that hit two voters of a group. */
     static final long FIRST_LARGE_SEED = 20_000_000;
 
+    /** From here on they also draw faults that invite a second history. */
+    static final long FIRST_FORKING_SEED = 30_000_000;
+
     private static final List<Integer> WIDE_SIZES = List.of(1, 2, 3, 3, 3, 4, 5, 6);
     private static final int MOST_STRIKES = 5;
     private static final long SHORTEST_MILLIS = 20;
