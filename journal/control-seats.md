@@ -112,3 +112,5 @@ The burn aims faults at one another's edges, so it finds this window of about 5 
 | Let the two running voters vouch for the restarted one | They know what it held when they last heard it. The silent two may be alive, and may have committed with it since. |
 | Trust a restarted disk | That gives up the promise about old copies. |
 | Seven voters | It needs seven servers, and 40% more heap. |
+
+Going on beside a silent server that had held the map broke four of the five promises, and [was undone](waiting-for-holders.md).

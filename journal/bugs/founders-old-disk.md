@@ -39,3 +39,5 @@ We rejected three more. Making every lone server wait after a reboot would cost 
 Noticing a copy by its inode misses snapshots, and stops a folder that was only moved. None of them helps if the whole machine is put back, with its command line.
 
 What remains is a founder with no seeds, no other server within reach, and a caller who never saw the others. That is the same in every respect as a real cluster of one, so it is a limit. Its expected failure stays.
+
+**Closed, but for a whole machine.** A founder now grows only with seeds on its command line, and notes the growth beside its credentials. Either makes its old copy wait. [Naming histories](../naming-histories.md) has the design, and the proof for what is left.

@@ -44,3 +44,5 @@ The test picks its victims before the drain. It checks that a copy of the map is
 The failure's `status` misleads by still listing s0 among the map's members: after its restart, s0 had an older cached map.
 
 The test now spares one holder whenever the survivor has no copy and the victims would include them all.
+
+The rule about removed seeds was later [taken out](../naming-histories.md#an-empty-server), since an earlier cluster can meet it.

@@ -9,11 +9,13 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.Machine;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery is forced on servers that have no right to the cluster, while its real servers are paused or stopped. */
+/** Servers that have no right to the cluster try to go on, while its real servers are paused or stopped. */
 class RivalHistoriesTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private List<Sensor> sensors = cluster.register(20);
@@ -56,6 +58,28 @@ class RivalHistoriesTest {
         } else {
             assertOnlyTheRealClusterServes(List.of("s2"));
         }
+    }
+
+    @Test
+    void shouldNotGoOnFromASurvivorsCopyWhoseSeedsWereRemovedAndAddedAgain() {
+        List<String> others = List.of("s1", "s2");
+        others.forEach(server -> cluster.machine(server).losePower());
+        cluster.await(cluster.admin().forceRecovery(others, "real", true));
+        cluster.runSeconds(20);
+        others.forEach(server -> cluster.await(cluster.admin().removeServer(server)));
+        SimDisk.Image whenAlone = cluster.machine("s0").disk().copy();
+        empty(others);
+        cluster.settle();
+        sensors = cluster.register(21);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s0").disk().restore(whenAlone);
+        cluster.marks.clear();
+
+        startAfter(cluster, List.of("s0"), 0);
+
+        assertThat(cluster.completeIds("s0")).isEmpty();
+        startAfter(cluster, others, 0);
+        assertHeals();
     }
 
     private void recoverBehindItsBack(List<String> rivals, List<String> named, boolean reboots) {
