@@ -20,8 +20,12 @@ If the two differ and may have come in either order, the sensor is `unchecked` u
 
 **Tests.** In `PushesTest`, `aReportOfAnArmThatWasGivenUpOutlastsAPushFromJustBeforeIt` and `aReportedOutOfServiceOutlastsAPushFromJustBeforeIt` fail without the fix. Those beside them cover a snapshot, doubt, a repeat and a wrong clock.
 
-**Limits.**
+**What that left open in 0.3.0.**
 
-- A report from before a sensor's first push is not kept. So that one push can still undo an "out of service" that was reported just after it was taken.
-  This is open, and `aReportedOutOfServiceOutlastsTheSensorsFirstPushFromJustBeforeIt` is expected to fail. Keeping every sensor's report would change snapshots, so it would have to wait for the cluster version.
-- If the push arrives first, a passed report that was made within 10 s of it, plus the doubt, is dropped as if the radio had lost it. The push stays, with its true age.
+- A report from before a sensor's first push was not kept. So that one push could still undo an "out of service" that was reported just after it was taken.
+- If the push arrived first, a passed report that was made within 10 s of it was dropped, and the older value stayed.
+
+**The second fix.** `ReportOrder` gave way to [the one rule of order](../reading-order.md), which keeps every sensor's newest observation. Both cases now leave the sensor unchecked.
+The first fix also took a report to be made when its gateway heard it, though the radio may have held it for 10 s. A push from those seconds may be the later one, so it now disputes the report.
+
+`PushesTest.aReportedOutOfServiceOutlastsTheSensorsFirstPushFromJustBeforeIt` was expected to fail, and passes. `ReadingOrderTest.aPassedReportFromJustAfterAPushIsNotDroppedInSilence` has the other case.
