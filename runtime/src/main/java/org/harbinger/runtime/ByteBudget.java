@@ -38,11 +38,15 @@ public final class ByteBudget {
 
     private static final class Account {
         final AtomicLong bytes = new AtomicLong();
+        final AtomicLong standingBytes = new AtomicLong();
         final AtomicLong refusals = new AtomicLong();
     }
 
     private final long mostBytes;
     private final AtomicLong heldBytes = new AtomicLong();
+
+    /** The part of that whose share is {@link Share#STANDING}. */
+    private final AtomicLong standingBytes = new AtomicLong();
     /** Only the operator makes callers, so it stays small. */
     private final Map<String, Account> accounts = new ConcurrentHashMap<>();
 
@@ -87,7 +91,7 @@ public final class ByteBudget {
             }
             long own = account.bytes.addAndGet(more);
             long others = heldBytes.addAndGet(more) - own;
-            bytes += more;
+            grow(more);
             if (own <= share.of(mostBytes - others)) {
                 return true;
             }
@@ -99,10 +103,28 @@ public final class ByteBudget {
         /** Counts memory that cannot be refused any more. Others are refused in its place. */
         public synchronized void force(long more) {
             if (!closed && more != 0) {
-                bytes += more;
+                grow(more);
                 account.bytes.addAndGet(more);
                 heldBytes.addAndGet(more);
             }
+        }
+
+        private void grow(long more) {
+            bytes += more;
+            if (share == Share.STANDING) {
+                account.standingBytes.addAndGet(more);
+                standingBytes.addAndGet(more);
+            }
+        }
+
+        /**
+         * Whether what its caller keeps standing leaves it too little for large requests, even on an idle server. That happens when
+         * it has grown by force, or when others keep more. It does not pass by itself.
+         */
+        public boolean callerKeepsTooMuch() {
+            long own = account.standingBytes.get();
+            long left = mostBytes - (standingBytes.get() - own);
+            return own > (Share.STANDING.of(left) + Share.LARGE.of(left)) / 2;
         }
 
         public synchronized long bytes() {

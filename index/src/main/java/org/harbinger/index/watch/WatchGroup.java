@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -42,6 +43,9 @@ final class WatchGroup {
     /** The watches are blind unless a search that began within this time has succeeded. */
     private static final long BLIND_AFTER_NANOS = 1_500_000_000;
 
+    /** Watches whose searches have all been refused for this long are ended, so that their apps can go elsewhere. */
+    private static final long MOST_REFUSED_NANOS = 10_000_000_000L;
+
     /** Cutting a snapshot out of a box takes up to a third of a millisecond. */
     private static final int MOST_JOINING_AT_ONCE = 16;
 
@@ -70,6 +74,9 @@ final class WatchGroup {
 
     /** When the last search that succeeded began. */
     private long confirmedNanos;
+
+    /** Since when every search has been refused. */
+    private OptionalLong refusedNanos = OptionalLong.empty();
 
     private long ticks;
     private boolean searching;
@@ -116,6 +123,12 @@ final class WatchGroup {
     }
 
     private void tick() {
+        if (memory.callerKeepsTooMuch()) {
+            endAll(
+                    new Refusal(
+                            Refusal.Code.OVER_QUOTA,
+                            "this app's watches no longer fit in its share of this server's memory; watch less, or on another server"));
+        }
         members.removeIf(Watch::isOver);
         waiting.removeIf(Watch::isOver);
         if (members.isEmpty() && waiting.isEmpty() && !searching) {
@@ -189,6 +202,7 @@ final class WatchGroup {
         bookmark = result.bookmark();
         missing = found.missing();
         confirmedNanos = begunNanos;
+        refusedNanos = OptionalLong.empty();
         demoteVerified(found);
         sendChanges(found, result.isWhole());
         if (result.isWhole()) {
@@ -259,10 +273,12 @@ final class WatchGroup {
         }
     }
 
-    /** After an overload the members carry on, and are blind in the meantime. */
+    /** After a short overload the members carry on, and are blind in the meantime. */
     private void fail(Refusal refusal, List<Watch> joining) {
         joining.forEach(watch -> lane.end(watch, refusal));
-        if (refusal.code() != Refusal.Code.OVER_QUOTA) {
+        long sinceNanos = refusedNanos.orElse(lane.nowNanos());
+        refusedNanos = OptionalLong.of(sinceNanos);
+        if (refusal.code() != Refusal.Code.OVER_QUOTA || lane.nowNanos() - sinceNanos >= MOST_REFUSED_NANOS) {
             endAll(refusal);
         }
     }
@@ -270,6 +286,10 @@ final class WatchGroup {
     private void endAll(Refusal refusal) {
         members.stream().filter(watch -> !watch.isOver()).forEach(watch -> lane.end(watch, refusal));
         members.clear();
+        // At once, or the app's other groups would find the memory still taken, and end too.
+        known = new KnownRows(new Rows(0));
+        bookmark = null;
+        memory.force(-memory.bytes());
     }
 
     private void sendStatus() {

@@ -321,6 +321,44 @@ class WatchTest {
     }
 
     @Test
+    void whenOtherAppsWatchesLeaveTooLittleMemorySomeWatchesEndAndTheRestSee() {
+        TestCluster cluster = new TestCluster(8, 1);
+        List<Sensor> sensors = registerPushing(cluster, 200);
+        List<View> views = IntStream.range(0, 60)
+                .mapToObj(n -> new View(cluster, "s0", WEST.withMaxAgeSeconds(1_000 + n)))
+                .toList();
+        ByteBudget budget = cluster.node().queueOf(cluster.queryLoop("s0")).budget();
+        ByteBudget.Charge others = budget.open("others", ByteBudget.Share.STANDING);
+        long wholeBytes = others.mostBytes() / 3 * 8;
+
+        others.force(wholeBytes - budget.heldBytes() * 3 / 2);
+        push(cluster, sensors, 0);
+        cluster.runSeconds(30);
+
+        assertThat(views)
+                .filteredOn(view -> view.ended == null)
+                .hasSizeBetween(20, 50)
+                .allMatch(view -> view.complete);
+        assertThat(views)
+                .filteredOn(view -> view.ended != null)
+                .allMatch(view -> view.ended.code() == Refusal.Code.OVER_QUOTA);
+    }
+
+    @Test
+    void aWatchWhoseSearchesAreRefusedForLongIsEnded() {
+        TestCluster cluster = new TestCluster(8, 1);
+        registerPushing(cluster, 200);
+        View view = new View(cluster, "s0", WEST);
+        ByteBudget.Charge searches =
+                cluster.node().queueOf(cluster.queryLoop("s0")).budget().open("app", ByteBudget.Share.SMALL);
+
+        searches.force(searches.mostBytes());
+        cluster.runSeconds(25);
+
+        assertThat(view.ended.code()).isEqualTo(Refusal.Code.OVER_QUOTA);
+    }
+
+    @Test
     void aWatchThatCannotBeServedIsRefusedByTheParameterAtFault() {
         TestCluster cluster = new TestCluster(7, 1);
         registerPushing(cluster, 400);

@@ -34,6 +34,7 @@ abstract class Exchange {
     private final ExchangeMemory memory;
     private final ClientDeadline deadline;
 
+    private String caller = HttpFront.STRANGER;
     private @Nullable Route route;
     private @Nullable AsciiString generation;
     /** Null unless the request was let in, and has no reply yet. */
@@ -90,15 +91,16 @@ abstract class Exchange {
             }
             // Taken first, so that an answer from old data never bears a generation joined meanwhile.
             generation = front.guard().generation();
-            String caller = route.takesBody()
+            String named = route.takesBody()
                     ? front.guard().identify(route.access(), headers)
                     : front.guard().check(route.access(), headers);
-            memory.chargeTo(caller, route.access());
+            memory.chargeTo(named, route.access());
             if (route.access() != Route.Access.ANYONE) {
-                turn.calledBy(caller);
+                caller = named;
+                turn.calledBy(named);
             }
-            if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(caller, lane.loop())) {
-                turnedAway(new Overload(route, caller));
+            if (route.handler() instanceof Route.OnLoop handler && handler.turnsAway(named, lane.loop())) {
+                turnedAway(new Overload(route, named));
                 return Reply.failure(Refusal.overloaded());
             }
             if (headers.contains(HttpHeaderNames.CONTENT_ENCODING)
@@ -117,7 +119,7 @@ abstract class Exchange {
             parameters.allowOnly(route.parameters());
             body = new RequestBody(route, declaredBytes, memory);
             request = new Request(
-                    front.callerOf(caller, route.access(), headers),
+                    front.callerOf(named, route.access(), headers, memory),
                     headers,
                     parameters,
                     match.pathValue(),
@@ -132,9 +134,12 @@ abstract class Exchange {
 
     /** Takes a part of the body, or drops it if the request has been refused. */
     final void read(ByteBuf part) {
-        if (body != null && part.isReadable()) {
+        if (!part.isReadable()) {
+            return;
+        }
+        progressed();
+        if (body != null) {
             try {
-                progressed();
                 body.add(part);
             } catch (Refusal refusal) {
                 reply(Reply.failure(refusal));
@@ -176,6 +181,11 @@ abstract class Exchange {
         }
     }
 
+    /** {@link HttpFront#STRANGER}, unless it was let in by a key, a token or the quota of apps without a key. */
+    final String caller() {
+        return caller;
+    }
+
     /** Whether each piece of the reply waits {@link #inTurn}. */
     final boolean takesTurns() {
         return job != null && !job.isClosed();
@@ -210,8 +220,8 @@ abstract class Exchange {
         turn.handlingEnded();
         if (finished) {
             memory.release();
-        } else if (job == null && request != null && isLongWork(reply)) {
-            job = lane.queue().readmit(request.caller());
+        } else if (job == null && isLongWork(reply)) {
+            job = lane.queue().readmit(caller);
         }
         reply(reply);
     }

@@ -1,6 +1,7 @@
 package org.harbinger.server.http;
 
 import org.harbinger.api.Refusal;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.ByteBudget;
 
 /** Charges what one {@link Exchange} holds to its caller: first the request, and then the reply in its place. */
@@ -15,7 +16,8 @@ final class ExchangeMemory {
     private final HttpLane lane;
     private final Footprint footprint;
     private ByteBudget.Charge charge;
-    private boolean operators;
+    private boolean onOperatorsRoute;
+    private boolean byOperator;
     /** How much of the charge the connection's footprint has been told of. */
     private long toldBytes;
 
@@ -29,9 +31,10 @@ final class ExchangeMemory {
     /** The guard has let the request in, and named its caller. */
     void chargeTo(String caller, Route.Access access) {
         if (access != Route.Access.ANYONE) {
-            operators = access.isOperatorOnly();
-            charge = charge.movedTo(caller, operators ? ByteBudget.Share.OPERATOR : ByteBudget.Share.SMALL);
-            footprint.usedBy(caller, operators ? ByteBudget.Share.OPERATOR : ByteBudget.Share.CONNECTION);
+            onOperatorsRoute = access.isOperatorOnly();
+            byOperator = onOperatorsRoute || caller.equals(ApiKey.OPERATOR);
+            charge = charge.movedTo(caller, onOperatorsRoute ? ByteBudget.Share.OPERATOR : ByteBudget.Share.SMALL);
+            footprint.usedBy(caller, onOperatorsRoute ? ByteBudget.Share.OPERATOR : ByteBudget.Share.CONNECTION);
         }
     }
 
@@ -50,7 +53,7 @@ final class ExchangeMemory {
         if (charge.add(bytes)) {
             return;
         }
-        throw operators && charge.bytes() + bytes > charge.mostBytes()
+        throw onOperatorsRoute && charge.bytes() + bytes > charge.mostBytes()
                 ? new Refusal(
                         Refusal.Code.TOO_LARGE, "body", "body is too large for this server's heap; send it in parts")
                 : Refusal.overloaded();
@@ -62,7 +65,7 @@ final class ExchangeMemory {
         toldBytes = bytes;
         Reply held = reply;
         if (!charge.add(bytes - charge.bytes())) {
-            if (bytes > LITTLE_BYTES && operators) {
+            if (bytes > LITTLE_BYTES && onOperatorsRoute) {
                 // It may tell of a write that has been made.
                 charge.force(bytes - charge.bytes());
             } else {
@@ -77,7 +80,7 @@ final class ExchangeMemory {
 
     /** Whether its caller, unless that is the operator, has been refused memory since this was last asked. */
     boolean callerRanShort() {
-        return charge.callerRanShort() && !operators;
+        return charge.callerRanShort() && !byOperator;
     }
 
     /** The connection has no more bytes of this exchange to send. */

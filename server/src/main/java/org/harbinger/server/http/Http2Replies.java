@@ -255,6 +255,11 @@ final class Http2Replies {
         }
 
         @Override
+        public String caller() {
+            return exchange.caller();
+        }
+
+        @Override
         public void cut() {
             expire();
             wantTurn();

@@ -219,8 +219,8 @@ public final class HttpFront implements AutoCloseable {
         }
     }
 
-    Request.Caller callerOf(String name, Route.Access access, HttpHeaders headers) {
-        return new Request.Caller(name, () -> guard.identify(access, headers), longWork.of(name));
+    Request.Caller callerOf(String name, Route.Access access, HttpHeaders headers, ExchangeMemory memory) {
+        return new Request.Caller(name, () -> guard.identify(access, headers), longWork.of(name), memory::require);
     }
 
     Dispatcher dispatcher() {

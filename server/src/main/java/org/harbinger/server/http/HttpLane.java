@@ -1,8 +1,12 @@
 package org.harbinger.server.http;
 
 import io.netty.channel.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 
@@ -22,6 +26,8 @@ final class HttpLane {
 
     /** A reply that waits for its reader. */
     interface Blocked {
+        String caller();
+
         void cut();
     }
 
@@ -117,11 +123,15 @@ final class HttpLane {
         yielding--;
     }
 
-    /** Notes that a reader's socket or window is full. If too many are, the one that has been full for longest is cut. */
+    /** Notes that a reader's socket or window is full. If too many are, the caller that has most loses the one that has been full for longest. */
     void blocked(Blocked transfer) {
         blocked.add(transfer);
         if (blocked.size() > MAX_BLOCKED_TRANSFERS) {
-            blocked.removeFirst().cut();
+            Map<String, Long> held =
+                    blocked.stream().collect(Collectors.groupingBy(Blocked::caller, Collectors.counting()));
+            Blocked loser = Collections.max(blocked, Comparator.comparing(one -> held.getOrDefault(one.caller(), 0L)));
+            blocked.remove(loser);
+            loser.cut();
         }
     }
 

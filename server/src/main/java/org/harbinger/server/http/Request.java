@@ -9,6 +9,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.Checksum;
@@ -30,8 +31,9 @@ public final class Request {
      *
      * @param judge throws a refusal if the request's key or token no longer allows it
      * @param lane where its long work takes turns with other callers'
+     * @param charge counts more bytes against it, or throws a refusal
      */
-    record Caller(String name, Runnable judge, Executor lane) {}
+    record Caller(String name, Runnable judge, Executor lane, LongConsumer charge) {}
 
     private final Caller caller;
     private final HttpHeaders headers;
@@ -64,6 +66,11 @@ public final class Request {
     /** Who sent it, as the {@link HttpFront.Guard} named them. */
     public String caller() {
         return caller.name;
+    }
+
+    /** Charges the caller for what the handler needs to make a large reply, or refuses the request. Any thread. */
+    public void hold(long bytes) {
+        caller.charge.accept(bytes);
     }
 
     /** Refuses the request if its key has been revoked, or its token replaced, since it was let in. */

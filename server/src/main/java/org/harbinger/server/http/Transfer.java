@@ -174,6 +174,11 @@ final class Transfer implements HttpLane.Blocked {
     }
 
     @Override
+    public String caller() {
+        return exchange.caller();
+    }
+
+    @Override
     public void cut() {
         cut(context.channel());
     }

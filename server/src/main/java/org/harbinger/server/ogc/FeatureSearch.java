@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -25,6 +26,10 @@ record FeatureSearch(SearchRoute.Index index) {
 
     private static final Projection EVERY_FIELD = Projection.USUAL.withFields(Field.values());
 
+    // A page is held as rows, as features and twice as JSON. The search's own charge ends with its answer.
+    private static final long TIMES_ITS_ROWS = 4;
+    private static final long FEATURE_BYTES = 1_000;
+
     /** {@code matched} counts the features of all pages. */
     record Page(
             List<Feature> features, long matched, @Nullable String nextCursor) {
@@ -40,9 +45,15 @@ record FeatureSearch(SearchRoute.Index index) {
                 .withLater(NOW);
     }
 
-    /** Blocks. The standard cannot say that a page lacks features, so an incomplete answer is refused. */
-    Page find(Query query, String app, Loop loop) {
-        Answer answer = CompletableFuture.supplyAsync(() -> index.search(query, app, loop), loop)
+    /** Blocks. The standard cannot say that a page lacks features, so an incomplete answer is refused. {@code hold} charges bytes to the app. */
+    Page find(Query query, String app, Loop loop, LongConsumer hold) {
+        Answer answer = CompletableFuture.supplyAsync(
+                        () -> index.search(query, app, loop).thenApply(found -> {
+                            hold.accept(TIMES_ITS_ROWS * found.rows().heapBytes()
+                                    + FEATURE_BYTES * found.rows().size());
+                            return found;
+                        }),
+                        loop)
                 .thenCompose(Function.identity())
                 .join();
         if (!answer.complete()) {

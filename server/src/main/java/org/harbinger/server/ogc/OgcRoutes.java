@@ -121,10 +121,10 @@ public final class OgcRoutes {
         TimeFilter time = TimeFilter.parse(given.optional(TimeFilter.PARAMETER));
         if (given.has("cursor")) {
             // The cursor keeps the first page's time, so a listing goes on even if that time passes meanwhile.
-            return search.find(query.withCursor(given.text("cursor")), request.caller(), request.loop());
+            return search.find(query.withCursor(given.text("cursor")), request.caller(), request.loop(), request::hold);
         }
         return time.earliestForecast(node.clock().wallMillis())
-                .map(when -> search.find(query.withLater(when), request.caller(), request.loop()))
+                .map(when -> search.find(query.withLater(when), request.caller(), request.loop(), request::hold))
                 .orElse(Page.EMPTY);
     }
 
@@ -153,7 +153,7 @@ public final class OgcRoutes {
                 .withLimit(MAX_LIMIT);
         String cursor = null;
         do {
-            Page page = search.find(atItsPlace.withCursor(cursor), request.caller(), request.loop());
+            Page page = search.find(atItsPlace.withCursor(cursor), request.caller(), request.loop(), request::hold);
             for (Feature feature : page.features()) {
                 if (feature.id().equals(sensor.id())) {
                     return feature;

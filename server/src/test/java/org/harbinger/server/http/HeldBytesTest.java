@@ -298,6 +298,18 @@ class HeldBytesTest {
         await(() -> front.connections() <= 128);
     }
 
+    @Test
+    @Timeout(50)
+    void theCallerWithMostFullReadersLosesOneOfItsOwn() throws IOException {
+        RawHttp2 client = http2();
+        client.head(1, "GET", "/light", Map.of("x-api-key", "modest"), true);
+        for (int reader = 1; reader < 132; reader++) {
+            client.get(2 * reader + 1, "/light");
+        }
+
+        assertThat(client.next(RawHttp2.RESET).stream()).isGreaterThan(1);
+    }
+
     private void assertOthersAreServed() throws IOException {
         assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");
         assertThat(statusOf(send("GET /page HTTP/1.1\r\nX-Api-Key: app\r\nCookie: " + "c".repeat(7_000) + "\r\n\r\n")))

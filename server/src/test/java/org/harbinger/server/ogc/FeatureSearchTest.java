@@ -16,12 +16,26 @@ import org.junit.jupiter.api.Test;
 
 class FeatureSearchTest {
     @Test
+    void aPageIsRefusedIfItsAppHasNoRoomForIt() {
+        Answer found = new Answer(Counts.NONE, 0, new Rows(2_000), true, List.of(), null, 0);
+        FeatureSearch search = new FeatureSearch((_, _, _) -> CompletableFuture.completedFuture(found));
+
+        assertThatThrownBy(() -> search.find(
+                        FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce(), bytes -> {
+                            if (bytes > found.rows().heapBytes()) {
+                                throw Refusal.overloaded();
+                            }
+                        }))
+                .hasMessageContaining("overloaded");
+    }
+
+    @Test
     void anIncompleteAnswerIsRefused() {
         Answer incomplete = new Answer(Counts.NONE, 0, new Rows(0), false, List.of(), null, 0);
         FeatureSearch search = new FeatureSearch((_, _, _) -> CompletableFuture.completedFuture(incomplete));
 
-        assertThatThrownBy(
-                        () -> search.find(FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce()))
+        assertThatThrownBy(() -> search.find(
+                        FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce(), _ -> {}))
                 .isInstanceOfSatisfying(
                         Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE));
     }
