@@ -133,10 +133,20 @@ final class AppQuotas {
         return Arrays.stream(owed).max().orElse(0);
     }
 
+    /** Those that are worth telling the followers. */
     Debts debts() {
+        return debts(TOLD_READS);
+    }
+
+    /** For a planner that takes this one's place. That may happen so often that no debt is ever worth telling. */
+    Debts allDebts() {
+        return debts(0);
+    }
+
+    private Debts debts(double leastReads) {
         Debts.Builder debts = Debts.newBuilder();
         owedReads.forEach((app, owed) -> {
-            if (most(owed) >= TOLD_READS) {
+            if (most(owed) >= leastReads) {
                 AppDebts.Builder entry = AppDebts.newBuilder().setApp(app);
                 Arrays.stream(owed).forEach(reads -> entry.addOwedReads((float) reads));
                 debts.addApps(entry);

@@ -50,6 +50,19 @@ class RationingTest {
     }
 
     @Test
+    void aShardThatIsRebuiltEveryMinuteForgivesNoDebt() {
+        for (int minute = 0; minute < 4 * 60; minute++) {
+            for (int bay = 0; bay < GREEDY_BAYS; bay += 10) {
+                town.ask(Town.near(bay, Mode.RELIABLE));
+            }
+            town.pass(60, AMONG);
+            town.leader.importState(town.leader.exportState());
+        }
+
+        assertThat(town.leader.rationedApps()).hasSize(1);
+    }
+
+    @Test
     void anHourNearTheLegalLimitIsServedExactlyAsWithoutRations() {
         Town unrationed = new Town(BAYS);
         unrationed.leader.setAppReadsPerHour(30);
