@@ -74,3 +74,22 @@ and a lone one must give no age. Three servers that all booted ahead alike still
 It also found that each restart begins the 15 minutes again, so three servers that restart every 12 minutes keep the old time. Their ages stay true, so that was left.
 
 **Tests.** `ClockAcrossRestartTest`, and the former expected failure. The older tests of a start with a clock that is behind now reboot the machine, since they would otherwise pass for this reason alone. So does the burn, half of the time.
+
+## A gateway as the witness of a reboot
+
+One more clock outlasts a server's reboot: the monotonic clock of a gateway, which comes with its boot's id in every report.
+
+**Fix.** With each entry that holds an answer, the leader logs that gateway's boot, its clock, and the time of the charge, which is surely earlier. The shard keeps the last of these.
+A leader that has held the shard for under 15 minutes compares it with the first report from that boot. If the gateway has counted over 5 s more than the cluster, beyond 0.3% for drift, the shard drops its dates.
+Every delay errs towards silence, so a reboot with a true clock costs no evidence and no read.
+
+| Option | Verdict |
+|---|---|
+| Move the cluster's time ahead by what the gateway shows | The clock may have been put right, not set back. True pushes would then be too old for good. |
+| Believe a gateway at any time | One faulty gateway could empty its shards again and again. Now it can do so only when a server has just started or taken the shard, and is elected. |
+| Keep a clock for each gateway | It would also cover a shard whose last gateway has restarted while another stayed up. Not built. |
+
+**Test.** `MisdatedEvidenceTest.shouldLearnFromAGatewayWhetherTheClockWasSetBackDuringAReboot`: steps of 7 s and 60 s failed before, and with no step the age stays true.
+
+**Left.** Ages are too young until the gateway has answered. They stay so if it restarted as well, if the shard's sensors only push, or if the step is under 5 s.
+The test that is expected to fail stops its gateway, and still fails. That shard's data and every clock that it knows are then the same as after a shorter stop.

@@ -19,6 +19,7 @@ import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
+import org.harbinger.index.shard.wire.GatewayClock;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Outcome;
@@ -151,6 +152,10 @@ final class ContactPipeline {
         for (int i = earlierCloses; i < nextEntry.getClosesCount(); i++) {
             nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
         }
+        if (nextEntry.getClosesCount() > earlierCloses) {
+            logClock(report, nextEntry.getCloses(earlierCloses).getId());
+        }
+        dates.hear(report, arrivedWallMillis);
         for (Outcome crossing : report.getCrossingsList()) {
             if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
                     && nextEntry.getCrossingsCount() < MOST_CROSSINGS
@@ -172,6 +177,17 @@ final class ContactPipeline {
     boolean hasJustAnswered(int slot) {
         SensorTable table = state.contents().table();
         return table.fullAtMillis(slot) > tickMillis && rests.includes(table.id(slot));
+    }
+
+    /** The report holds the outcome of this sensor's charge, and so was made after that. */
+    private void logClock(Report report, String id) {
+        OpenCharge charge = state.openCharges().get(id);
+        if (charge != null && !charge.getSuperseded()) {
+            nextEntry.setGatewayClock(GatewayClock.newBuilder()
+                    .setBootId(report.getBootId())
+                    .setClockMs(report.getClockMs())
+                    .setWallMs(charge.getChargedAtMs()));
+        }
     }
 
     boolean isFull() {

@@ -7,7 +7,7 @@ package org.harbinger.index.probe;
  */
 final class Transit {
     /** Two clocks that are each true to 0.1%, and civil time's slewing. */
-    private static final double DRIFT = 0.003;
+    static final double DRIFT = 0.003;
 
     private static final long LONGEST_MILLIS = 86_400_000;
 

@@ -42,6 +42,9 @@ public final class Accounts {
         }
         if (state.saferRules) {
             time.setWallMs(entry.getAtMs());
+            if (entry.hasGatewayClock()) {
+                time.setGatewayClock(entry.getGatewayClock());
+            }
         }
         state.time =
                 time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();

@@ -52,8 +52,10 @@ public final class Misdating {
     }
 
     static void undate(ShardState state) {
-        state.time =
-                state.time.toBuilder().setUndatedAtMs(state.time.getWallMs()).build();
+        state.time = state.time.toBuilder()
+                .setUndatedAtMs(state.time.getWallMs())
+                .clearGatewayClock()
+                .build();
         IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
             boolean restsOnReading = restsOnReading(state, slot);
             state.unvouch(slot);

@@ -138,6 +138,10 @@ public final class ShardState {
         return contents;
     }
 
+    public long heldSinceNanos() {
+        return heldSinceNanos;
+    }
+
     public ShardTime time() {
         return time;
     }

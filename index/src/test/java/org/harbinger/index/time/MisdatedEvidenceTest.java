@@ -18,6 +18,8 @@ import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
@@ -207,6 +209,24 @@ class MisdatedEvidenceTest {
         restart(-60);
 
         assertNoYoungerThan(120, cluster);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 7, 60})
+    void shouldLearnFromAGatewayWhetherTheClockWasSetBackDuringAReboot(int backSeconds) {
+        cluster.demand(dock);
+        cluster.await(cluster.registry()
+                .put(new Sensor(dock.id(), dock.kind(), dock.gateway(), dock.lat(), dock.lon(), "", 0, 30, true)));
+        cluster.machine("s0").losePower();
+        cluster.runSeconds(120);
+
+        restart(-backSeconds);
+
+        if (backSeconds == 0) {
+            assertThat(ageSeconds(dock)).isBetween(130L, 135L);
+        } else {
+            assertThat(ageSeconds(dock)).isNull();
+        }
     }
 
     private Long ageSeconds(Sensor sensor) {
