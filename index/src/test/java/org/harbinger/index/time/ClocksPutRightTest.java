@@ -27,7 +27,7 @@ class ClocksPutRightTest {
         pushInEachShard(120_000);
         long pushedMillis = cluster.sim.nowMillis();
         for (String server : servers) {
-            cluster.machine(server).clock().jump(Duration.ofSeconds(-120));
+            cluster.machine(server).clock().jump(Duration.ofMinutes(-2));
             cluster.runSeconds(6);
         }
 
