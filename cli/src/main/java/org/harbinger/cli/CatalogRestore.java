@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -157,12 +158,21 @@ final class CatalogRestore {
         note("Kept this cluster's own definition of the kinds", kept);
         note("Left out the models and readings of the kinds that have another family here", ofOtherFamily);
         Map<String, byte[]> own = present.kindModels().stream().collect(Collectors.toMap(Model::id, Model::model));
-        saved.kindModels().stream()
-                .filter(model ->
-                        SavedKindModels.isWorthRestoring(model.model(), own.getOrDefault(model.id(), new byte[0])))
-                .filter(model -> !ofOtherFamily.contains(model.id()))
-                .forEach(model ->
-                        operator.putKindModel(model.id(), model.model()).join());
+        List<String> keptModels = new ArrayList<>();
+        for (Model model : saved.kindModels()) {
+            byte[] ownModel = own.getOrDefault(model.id(), new byte[0]);
+            if (ofOtherFamily.contains(model.id())
+                    || model.model().length == 0
+                    || Arrays.equals(model.model(), ownModel)) {
+                continue;
+            }
+            if (SavedKindModels.isWorthRestoring(model.model(), ownModel)) {
+                operator.putKindModel(model.id(), model.model()).join();
+            } else {
+                keptModels.add(model.id());
+            }
+        }
+        note("Kept this cluster's own model of the kinds", keptModels);
     }
 
     /**

@@ -1,6 +1,5 @@
 package org.harbinger.cli;
 
-import org.harbinger.api.Refusal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -16,7 +15,7 @@ final class CreateCommand implements Runnable {
     @Override
     public void run() {
         // A repeat at a second server could create a second cluster.
-        Refusal.require(cluster.urls.size() == 1, "--url", "must name exactly one server");
+        BadUsage.unless(cluster.urls.size() == 1, "--url", "must name exactly one server");
         cluster.call("POST", "/v1/cluster", null);
         System.out.println("Created the cluster.");
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Identity;
 import org.harbinger.runtime.Issuer;
 import org.harbinger.runtime.Role;
@@ -41,7 +40,7 @@ final class CredentialsCommand implements Callable<Integer> {
             @Parameters(paramLabel = "NAME", description = "The server's name or the gateway's id.") String name,
             @Option(names = "--out", required = true, paramLabel = "DIR") Path out)
             throws IOException {
-        Refusal.require(!name.isBlank(), "NAME", "must not be empty");
+        BadUsage.unless(!name.isBlank(), "NAME", "must not be empty");
         Identity identity = new Identity(role, name);
         new Issuer(folder).issue(identity, out);
         System.out.printf("Wrote the credentials of %s to %s. Only that machine needs them.%n", identity, out);
@@ -64,7 +63,7 @@ final class CredentialsCommand implements Callable<Integer> {
             // go. Turn it on to finish a renewal. See journal/credentials.md.
             @Option(names = "--keep-newest", description = "Revoke only those that it replaces.") boolean keepNewest)
             throws IOException {
-        Refusal.require(shared == (name == null), "NAME", "or --shared is needed, and not both");
+        BadUsage.unless(shared == (name == null), "NAME", "or --shared is needed, and not both");
         Identity identity = new Identity(role, name);
         int revoked = new Issuer(folder).revoke(identity, keepNewest);
         System.out.printf("Certificates of %s newly revoked: %d.%n" + COPY, identity, revoked, trustFile());
@@ -98,7 +97,10 @@ final class CredentialsCommand implements Callable<Integer> {
                 .toList();
         List<Identity> cutOff = accepted.stream()
                 .map(Issuer.Issued::identity)
-                .filter(identity -> identity.name() != null && !renewed.contains(identity))
+                // Nothing shows who holds a shared certificate, but they must have new ones of the same role.
+                .filter(identity -> identity.name() == null
+                        ? renewed.stream().noneMatch(other -> other.role() == identity.role())
+                        : !renewed.contains(identity))
                 .distinct()
                 .toList();
         if (!force && (renewed.isEmpty() || !cutOff.isEmpty())) {

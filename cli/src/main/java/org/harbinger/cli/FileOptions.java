@@ -10,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.harbinger.api.Refusal;
 import org.harbinger.transfer.Column;
 import org.harbinger.transfer.Source;
 import org.jspecify.annotations.Nullable;
@@ -92,14 +91,14 @@ final class FileOptions {
     boolean allowRaggedRows;
 
     Source source(Path file) {
-        Refusal.require(!comments.contains(""), "--comment", "must be a prefix such as //, or none");
+        BadUsage.unless(!comments.contains(""), "--comment", "must be a prefix such as //, or none");
         if (idColumn != null) {
             columns.put(Column.ID, idColumn);
         }
         Map<String, Set<String>> values = new HashMap<>();
         for (String filter : where) {
             String[] parts = filter.split("=", 2);
-            Refusal.require(parts.length == 2, "--where", "must be like parameter=pm25");
+            BadUsage.unless(parts.length == 2, "--where", "must be like parameter=pm25");
             values.computeIfAbsent(parts[0], _ -> new HashSet<>()).add(parts[1].strip());
         }
         Source.Dialect dialect = new Source.Dialect(comments, titleLines, allowRaggedRows);

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
-import org.harbinger.api.Refusal;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.gateway.Device;
 import org.harbinger.gateway.DeviceRadio;
@@ -96,7 +95,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Refusal.require(
+        BadUsage.unless(
                 gbfs == null || (mqtt == null && devices == null),
                 "--gbfs",
                 "cannot be used with --mqtt or --devices; run a gateway for each");

@@ -39,8 +39,7 @@ final class GatewaysCommand implements Runnable {
             cluster.call("PUT", pathOf(id), Map.of("address", address, "reads_per_s", readsPerSecond));
             System.out.println("Saved " + id + ".");
         } else {
-            throw new IllegalArgumentException(
-                    "give both --address and --reads-per-s, or neither for a source that only pushes");
+            throw new BadUsage("give both --address and --reads-per-s, or neither for a source that only pushes");
         }
     }
 

@@ -5,7 +5,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import org.harbinger.api.Refusal;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.gbfs.FeedClient;
@@ -46,7 +45,7 @@ final class GbfsOptions {
 
     @Nullable
     Duration ttl() {
-        Refusal.require(ttlSeconds == null || ttlSeconds >= 1, "--ttl-s", "must be at least 1");
+        BadUsage.unless(ttlSeconds == null || ttlSeconds >= 1, "--ttl-s", "must be at least 1");
         return ttlSeconds == null ? null : Duration.ofSeconds(ttlSeconds);
     }
 }

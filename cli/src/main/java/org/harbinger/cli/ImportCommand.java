@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import org.harbinger.api.Refusal;
 import org.harbinger.transfer.HistoryImport;
 import org.harbinger.transfer.ImportReport;
 import org.harbinger.transfer.RemoteRegistry;
@@ -183,24 +182,24 @@ final class ImportCommand implements Callable<Integer> {
         if (!Files.exists(file)) {
             throw new NoSuchFileException(file.toString());
         }
-        Refusal.require(
+        BadUsage.unless(
                 refusedFile == null || !Files.exists(refusedFile) || !Files.isSameFile(file, refusedFile),
                 "--refused",
                 "must not be the file to import");
-        Refusal.require(
+        BadUsage.unless(
                 decimalMark == null || decimalMark == '.' || decimalMark == ',', "--decimal-mark", "must be . or ,");
-        Refusal.require(
+        BadUsage.unless(
                 positive == null || List.of("NE", "NW", "SE", "SW").contains(positive),
                 "--positive",
                 "must be NE, NW, SE or SW");
-        Refusal.require(
+        BadUsage.unless(
                 history || (zone == null && timeFormat == null && conversions.isEmpty() && !retrain),
                 "--history",
                 "is needed for --zone, --time-format, --convert and --retrain");
     }
 
     private SensorImport.Swapped swapped() {
-        Refusal.require(!(fixSwapped && allowSwapped), "--fix-swapped", "and --allow-swapped contradict each other");
+        BadUsage.unless(!(fixSwapped && allowSwapped), "--fix-swapped", "and --allow-swapped contradict each other");
         return fixSwapped
                 ? SensorImport.Swapped.EXCHANGE
                 : allowSwapped ? SensorImport.Swapped.KEEP : SensorImport.Swapped.REFUSE;

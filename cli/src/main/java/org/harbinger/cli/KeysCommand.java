@@ -50,7 +50,7 @@ final class KeysCommand implements Runnable {
             // out. Turn it on when the secret is lost or has leaked. See journal/bugs/revoked-key-returns.md.
             @Option(names = "--new-secret", description = "Replace the secret of an existing key.") boolean newSecret) {
         if (quota == null && push == null) {
-            throw new IllegalArgumentException("give --queries-per-s or --push");
+            throw new BadUsage("give --queries-per-s or --push");
         }
         Map<String, Object> body =
                 new HashMap<>(Map.of("new_secret", newSecret, "proposed_secret", Secrets.newApiKey()));

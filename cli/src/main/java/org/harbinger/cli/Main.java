@@ -131,6 +131,9 @@ public final class Main {
     }
 
     private static int reportFailure(Exception problem, CommandLine command) throws Exception {
+        if (problem instanceof BadUsage) {
+            return reportUsage(new ParameterException(command, problem.getMessage()));
+        }
         String message = switch (unwrap(problem)) {
             case NoSuchFileException missing -> "no such file or folder: " + missing.getFile();
             case AccessDeniedException denied -> "permission denied: " + denied.getFile();

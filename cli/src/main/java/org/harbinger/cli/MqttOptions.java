@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import org.harbinger.api.Refusal;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.Broker;
 import org.harbinger.gateway.mqtt.MessageFormat;
@@ -76,8 +75,8 @@ final class MqttOptions {
     String clientId;
 
     Broker broker(@Nullable Path trusted) {
-        Refusal.require(key == null || certificate != null, "--mqtt-key", "needs --mqtt-cert");
-        Refusal.require(
+        BadUsage.unless(key == null || certificate != null, "--mqtt-key", "needs --mqtt-cert");
+        BadUsage.unless(
                 version == null || version.equals("5") || version.equals("3.1.1"),
                 "--mqtt-version",
                 "must be 5 or 3.1.1");
@@ -91,7 +90,7 @@ final class MqttOptions {
 
     MessageReader reader(Function<String, List<Quantity>> quantitiesOfDevice) {
         String path = Objects.toString(idPath, format.usualIdPath());
-        Refusal.require(path.startsWith("/"), "--id-path", "must be a JSON Pointer, such as /deviceInfo/deviceName");
+        BadUsage.unless(path.startsWith("/"), "--id-path", "must be a JSON Pointer, such as /deviceInfo/deviceName");
         return new MessageReader(
                 format,
                 (topics.isEmpty() ? List.of(format.usualTopic()) : topics)

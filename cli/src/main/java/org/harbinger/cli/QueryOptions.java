@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.harbinger.api.Query;
-import org.harbinger.api.Refusal;
 import org.harbinger.wire.Parameters;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
@@ -94,6 +93,7 @@ final class QueryOptions {
         for (List<String> parameter : PARAMETERS) {
             OptionSpec option = Objects.requireNonNull(spec).findOption(optionFor(parameter.get(0)));
             String value = option == null ? null : option.getValue();
+            BadUsage.unless(value != null || !parameter.get(0).equals("kind"), "--kind", "is required");
             if (value != null && parameter.get(0).equals("where")) {
                 for (String pair : value.split(",", -1)) {
                     given.add("where." + Url.encode(pair).replaceFirst("%3D", "="));
@@ -104,7 +104,7 @@ final class QueryOptions {
         }
         Parameters parameters = new Url(SearchUrl.PATH, given.toString()).parameters();
         if (geoJson == null) {
-            Refusal.require(bufferMeters == 0, "--buffer-m", "works only with --intersects");
+            BadUsage.unless(bufferMeters == 0, "--buffer-m", "works only with --intersects");
             return SearchUrl.parse(parameters);
         }
         try (InputStream file = Files.newInputStream(geoJson)) {

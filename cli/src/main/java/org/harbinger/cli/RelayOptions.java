@@ -41,8 +41,8 @@ final class RelayOptions {
     Integer coapPort;
 
     DeviceRadio.Settings settings(String secret, @Nullable Path trusted) {
-        Refusal.require(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
-        Refusal.require(
+        BadUsage.unless(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
+        BadUsage.unless(
                 coapPort == null || (coapPort >= 0 && coapPort <= 65_535), "--coap-port", "needs a port up to 65535");
         HostPort own = HostPort.parse(address);
         HostPort coap =

@@ -61,7 +61,7 @@ final class RestoreCommand implements Runnable {
 
     @Override
     public void run() {
-        Refusal.require(abandon == (file == null), "FILE", "or --abandon is needed, and not both");
+        BadUsage.unless(abandon == (file == null), "FILE", "or --abandon is needed, and not both");
         if (abandon) {
             System.out.println(
                     switch (cluster.asOperator(

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
-import org.harbinger.api.Refusal;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
@@ -154,7 +153,7 @@ final class SensorsCommand {
             description = "Says whether a sensor can be armed. Turning it off forgives one that broke an arm.",
             footer = "  harbinger sensors reports d17 off")
     void reports(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "on|off") String state) {
-        Refusal.require(state.equals("on") || state.equals("off"), "reports", "must be on or off");
+        BadUsage.unless(state.equals("on") || state.equals("off"), "reports", "must be on or off");
         report(cluster.call("PATCH", pathOf(id), Map.of("reports", state.equals("on"))));
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
@@ -69,6 +70,26 @@ class LearntKindBackupTest {
                     .extracting(Model::model)
                     .containsExactly(corrected);
             assertThat(fresh.operator.kindModel(KIND.name()).join()).isEqualTo(trained);
+        }
+    }
+
+    @Test
+    void aRestoreSaysThatItLeftOutAKindsModel(@TempDir Path folder) throws IOException {
+        try (OneServer server = new OneServer(folder.resolve("cluster"))) {
+            Path file = folder.resolve("backup");
+            server.operator.putKindModel(KIND.name(), learnt()).join();
+            BackupCommand.save(server.operator, file);
+            server.operator
+                    .putKindModel(
+                            KIND.name(),
+                            Fitter.train(KIND, List.of(), Fitter.Effort.QUICK, 1)
+                                    .kindModel())
+                    .join();
+
+            CatalogRestore restore = new CatalogRestore(
+                    server.operator, BackupFile.read(file, _ -> {}), Wholeness.basisOf(server.operator));
+
+            assertThat(restore.run(Set.of(), false)).contains("Kept this cluster's own model of the kinds: bike-dock.");
         }
     }
 

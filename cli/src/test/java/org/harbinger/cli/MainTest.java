@@ -24,7 +24,7 @@ class MainTest {
             index --name s1 | 2 | --data
             index --name s1 --data DIR --http 8080 | 1 | is not an address
             index --name s1 --data DIR --credentials DIR | 1 | harbinger init
-            index --name s1 --data DIR --tls-key DIR | 1 | --tls-cert and --tls-key go together
+            index --name s1 --data DIR --tls-key DIR | 2 | --tls-cert and --tls-key go together
             search --kind bike-dock | 1 | a search needs a range
             search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 1 | radius must be a distance
             status --url localhost | 1 | is not a URL

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Release;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,23 @@ class OlderCommandTest {
                 assertThat(send(server, "GET /v1/keys?hashes=true", agent)).contains(" 200 ");
                 assertThat(send(server, "PUT /v1/restores/current", agent)).contains(" 200 ");
             }
+        }
+    }
+
+    @Test
+    void aCommandThatKnowsOfNoDevicesListsNoSensorThatHasOne() throws IOException {
+        try (OneServer server = new OneServer(folder)) {
+            server.operator
+                    .call(
+                            "PUT",
+                            "/v1/sensors/d",
+                            Map.of("kind", "bike-dock", "lat", 1, "lon", 1, "reads_per_hour", 0, "device", "post"))
+                    .join();
+
+            assertThat(send(server, "GET /v1/sensors", agent("harbinger/0.2.0")))
+                    .contains(" 409 ", "older than the cluster");
+            assertThat(send(server, "GET /v1/sensors", agent("harbinger/0.3.0 (cluster version 8)")))
+                    .contains(" 200 ");
         }
     }
 
