@@ -23,11 +23,12 @@ import org.harbinger.index.placement.wire.Heartbeat;
  *
  * <ol>
  *   <li>Ask every server that is not down what it speaks, and stop unless they all have the same newest version.
- *   <li>Have each write that version to its folder. There is no way back from here.
+ *   <li>Write that version to this server's folder. There is no way back from here. Have the others write it too.
  *   <li>Use the version on this server, and call on the others, which then use it too.
  * </ol>
  *
- * <p>Step 2 is only for speed: a server that had yet to write the version would drop frames until it had.
+ * <p>The others write it only for speed: a server that had yet to would drop frames until it had. So one that fails to does not
+ * stop step 3. Stopping there would leave a version that no status shows, and that the next restart puts in use.
  */
 public final class Upgrade {
     private static final Duration PREPARE_TIMEOUT = Duration.ofSeconds(10);
@@ -73,10 +74,12 @@ public final class Upgrade {
     private CompletableFuture<?> switchTo(int version, List<String> servers, RetryDeadline deadline) {
         deadline.requireStillWanted();
         ByteString request = UInt32Value.of(version).toByteString();
-        return Futures.each(
+        return rpc.versions()
+                .prepare(version)
+                .thenCompose(_ -> Futures.each(
                         servers,
-                        server -> deadline.retry(
-                                () -> rpc.call(server, Service.PREPARE_VERSION.number(), request, PREPARE_TIMEOUT)))
+                        server -> rpc.call(server, Service.PREPARE_VERSION.number(), request, PREPARE_TIMEOUT)
+                                .handle((_, _) -> server)))
                 .thenCompose(_ -> rpc.versions().use(version))
                 .thenCompose(_ -> ask(servers));
     }

@@ -127,8 +127,10 @@ public record BackedUp(
     /**
      * Until when this shows that the sensor was not as it is registered {@code now}, or 0 if that is no news. If it was put
      * elsewhere with no move that this cluster saw, only the restore bounds when that was.
+     *
+     * @param datesMoves false in a cluster that 0.1.0 created, which may itself have moved the sensor and kept no date
      */
-    long elsewhereUntilMillis(Registry.Registered now, long restoredMillis) {
+    long elsewhereUntilMillis(Registry.Registered now, long restoredMillis, boolean datesMoves) {
         Carried.Builder saved = Carried.newBuilder().setStay(stay).setPlace(placeOf(sensor));
         if (reading != null) {
             saved.getReadingBuilder().setTakenAtMs(reading.takenAtMillis());
@@ -136,7 +138,8 @@ public record BackedUp(
         boolean same = now.sensor().kind().equals(sensor.kind())
                 && LocationEpochs.isSamePlace(saved.build(), placeOf(now.sensor()));
         long knownMillis = now.stay().getSinceMs();
-        long untilMillis = same || knownMillis != 0 ? Math.min(stay.getSinceMs(), restoredMillis) : restoredMillis;
+        long untilMillis =
+                same || knownMillis != 0 || !datesMoves ? Math.min(stay.getSinceMs(), restoredMillis) : restoredMillis;
         return untilMillis > knownMillis ? untilMillis : 0;
     }
 

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -96,7 +97,7 @@ public final class Directory implements Registry {
                 new ShareClaims(partitions, recount, versions),
                 metadataWriter,
                 host.background());
-        this.models = new ModelWriter(resolver, sensors, shards, metadataWriter);
+        this.models = new ModelWriter(resolver, sensors, shards, metadataWriter, host.background());
         this.pushes = new PushWriter(host, partitions, shards, handover, metadata, clock);
         this.reconciler = new Reconciler(host, clock, partitions, shards, metadata);
         this.leap = new VersionLeap(host, metadata, partitions, resolver, reconciler);
@@ -144,8 +145,9 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> rows) {
-        return withSensors(rows, sensors::check, BulkRows::result);
+    public Function<List<? extends SensorWrite>, CompletableFuture<BulkResult>> dryRun() {
+        DryShares shares = new DryShares(partitions);
+        return rows -> withSensors(rows, (slice, deadline) -> sensors.check(slice, shares, deadline), BulkRows::result);
     }
 
     @Override
@@ -327,7 +329,7 @@ public final class Directory implements Registry {
         return leap.raiseAll();
     }
 
-    /** Those with no reading and no upload. A blank model counts as none, since an earlier backup may have brought it. */
+    /** Those with no reading and a blank model. A recovery or a move takes the reading, and leaves what was learnt. */
     private CompletableFuture<List<Registered>> unlearnt(List<String> ids, Topology topology, RetryDeadline deadline) {
         return registered(ids, false, deadline)
                 .thenCompose(found -> registered(
@@ -338,8 +340,7 @@ public final class Directory implements Registry {
                         true,
                         deadline))
                 .thenApply(unread -> unread.stream()
-                        .filter(now -> now.reading() == null
-                                && (now.modelVersion() == 0 || isBlank(now.sensor(), now.model(), topology)))
+                        .filter(now -> now.reading() == null && isBlank(now.sensor(), now.model(), topology))
                         .toList());
     }
 

@@ -9,9 +9,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.BulkRows.Outcome;
 import org.harbinger.index.directory.Registry.Change;
@@ -43,10 +46,13 @@ final class ModelWriter {
     private final SensorWriter sensors;
     private final ShardCalls shards;
     private final MetadataWriter writer;
+    private final Executor background;
 
     private record Addressed(Home home, ModelUpload upload) {}
 
-    ModelWriter(Resolver resolver, SensorWriter sensors, ShardCalls shards, MetadataWriter writer) {
+    ModelWriter(
+            Resolver resolver, SensorWriter sensors, ShardCalls shards, MetadataWriter writer, Executor background) {
+        this.background = background;
         this.resolver = resolver;
         this.sensors = sensors;
         this.shards = shards;
@@ -61,31 +67,60 @@ final class ModelWriter {
                 UNSETTLED,
                 open -> resolver.resolve(
                                 open.stream().map(Registry.ModelUpload::id).toList(), false, deadline)
-                        .thenCompose(found -> tryAll(open, found, sent, deadline)));
+                        .thenCompose(found -> writer.metadata()
+                                .refresh()
+                                .thenComposeAsync(_ -> tryAll(open, found, sent, deadline), background)));
     }
 
     /** {@code sent} collects the ids whose uploads have left for their shards. */
     private CompletableFuture<List<Optional<Outcome>>> tryAll(
             List<Registry.ModelUpload> uploads, List<Found> found, Set<String> sent, RetryDeadline deadline) {
-        return sensors.stamp(found.stream().filter(one -> one.sensor() != null).toList(), deadline)
-                .thenCompose(stamps -> {
-                    List<Optional<Outcome>> stamped = stamped(found, stamps.iterator(), sent);
-                    List<Addressed> addressed = address(uploads, found, stamped);
-                    addressed.forEach(row -> sent.add(row.upload.getId()));
-                    return shards.tryWrite(addressed, Addressed::home, ModelWriter::command)
-                            .thenApply(results -> outcomes(stamped, results.iterator()));
-                });
+        List<Optional<Refusal>> refusals = IntStream.range(0, uploads.size())
+                .mapToObj(i -> refusalOf(uploads.get(i), found.get(i)))
+                .toList();
+        List<Found> sound = IntStream.range(0, found.size())
+                .filter(i -> refusals.get(i).isEmpty())
+                .mapToObj(found::get)
+                .toList();
+        return sensors.stamp(sound, deadline).thenCompose(stamps -> {
+            List<Optional<Outcome>> stamped = stamped(found, refusals.iterator(), stamps.iterator(), sent);
+            List<Addressed> addressed = address(uploads, found, stamped);
+            addressed.forEach(row -> sent.add(row.upload.getId()));
+            return shards.tryWrite(addressed, Addressed::home, ModelWriter::command)
+                    .thenApply(results -> outcomes(stamped, results.iterator()));
+        });
     }
 
-    /** What became of each stamp, with a refusal for an id that is not registered. */
-    private List<Optional<Outcome>> stamped(List<Found> found, Iterator<Optional<Outcome>> stamps, Set<String> sent) {
+    /** An upload is judged before it is stamped, since a refused one must overtake no other write. */
+    private Optional<Refusal> refusalOf(Registry.ModelUpload upload, Found found) {
+        Topology topology = writer.metadata().topology();
+        if (found.sensor() == null) {
+            return Optional.of(new MissingSensors(topology).absenceOf(found.row()));
+        }
+        return refusalBy(() -> Forecaster.validateModel(
+                topology.requireKind(found.row().getHome().getKind()),
+                upload.model().toByteArray()));
+    }
+
+    private static Optional<Refusal> refusalBy(Runnable validation) {
+        try {
+            validation.run();
+            return Optional.empty();
+        } catch (Refusal | IllegalArgumentException problem) {
+            return Optional.of(new Refusal(Refusal.Code.INVALID, "model", String.valueOf(problem.getMessage())));
+        }
+    }
+
+    /** What became of each stamp, with its refusal for an upload that got none. */
+    private static List<Optional<Outcome>> stamped(
+            List<Found> found,
+            Iterator<Optional<Refusal>> refusals,
+            Iterator<Optional<Outcome>> stamps,
+            Set<String> sent) {
         List<Optional<Outcome>> stamped = new ArrayList<>();
         for (Found one : found) {
             String id = one.row().getId();
-            Optional<Outcome> outcome = one.sensor() == null
-                    ? Optional.of(
-                            Outcome.of(new MissingSensors(writer.metadata().topology()).absenceOf(one.row())))
-                    : stamps.next();
+            Optional<Outcome> outcome = refusals.next().map(Outcome::of).or(stamps::next);
             Refusal refusal = outcome.map(Outcome::refusal).orElse(null);
             if (refusal != null && sent.contains(id)) {
                 throw refusal.inDoubt();
@@ -113,6 +148,10 @@ final class ModelWriter {
                     if (seen.cluster().containsClosedKinds(kind)) {
                         throw SensorWriter.beingDeleted("kind", kind);
                     }
+                    refusalBy(() -> Forecaster.validateKindModel(known, model.toByteArray()))
+                            .ifPresent(refusal -> {
+                                throw refusal;
+                            });
                     basis.set(seen);
                     return List.of(Entries.of(known));
                 })

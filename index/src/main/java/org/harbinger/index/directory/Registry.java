@@ -3,6 +3,7 @@ package org.harbinger.index.directory;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Liabilities;
@@ -126,7 +127,12 @@ public interface Registry {
     CompletableFuture<BulkResult> putAll(List<? extends SensorWrite> sensors);
 
     /** What {@link #putAll} would do, without doing it. */
-    CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> sensors);
+    default CompletableFuture<BulkResult> checkAll(List<? extends SensorWrite> sensors) {
+        return dryRun().apply(sensors);
+    }
+
+    /** The same for several calls that follow one another, whose rows may compete for the shares of a device. */
+    Function<List<? extends SensorWrite>, CompletableFuture<BulkResult>> dryRun();
 
     /**
      * Takes readings that sensors sent by themselves. Each counts as created if it is its sensor's newest, and otherwise as unchanged.

@@ -289,14 +289,15 @@ final class SensorWriter {
     }
 
     /** What {@link #put} would do. */
-    CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, RetryDeadline deadline) {
+    CompletableFuture<List<Outcome>> check(List<SensorWrite> sensors, DryShares dryRun, RetryDeadline deadline) {
         return resolve(sensors, deadline)
                 .thenCompose(found -> deadline.retry(() -> withShares(
                         found,
                         allowed(plans(sensors, found), found, metadata.topology()),
                         metadata.topology(),
                         deadline,
-                        null)))
+                        null,
+                        dryRun)))
                 .thenApply(plans -> plans.stream().map(Plan::outcome).toList());
     }
 
@@ -353,7 +354,7 @@ final class SensorWriter {
             }
             judged.add(plan);
         }
-        return withShares(found, judged, topology, deadline, call)
+        return withShares(found, judged, topology, deadline, call, null)
                 .thenCompose(granted -> write(found, granted, admission, call));
     }
 
@@ -367,7 +368,12 @@ final class SensorWriter {
 
     /** The same plans, but a refusal for each whose device has no room for it. {@code call} is null for a dry run. */
     private CompletableFuture<List<Plan>> withShares(
-            List<Found> found, List<Plan> plans, Topology topology, RetryDeadline deadline, @Nullable Call call) {
+            List<Found> found,
+            List<Plan> plans,
+            Topology topology,
+            RetryDeadline deadline,
+            @Nullable Call call,
+            @Nullable DryShares dryRun) {
         Stream<ShareClaims.Write> writes = IntStream.range(0, plans.size())
                 .boxed()
                 .flatMap(i -> Stream.ofNullable(plans.get(i).intent)
@@ -375,7 +381,7 @@ final class SensorWriter {
                                 found.get(i),
                                 intent.getSensor(),
                                 leapt(found.get(i).row().getEpoch(), topology) + 1)));
-        return shares.claim(writes, call == null, deadline)
+        return shares.claim(writes, dryRun, deadline)
                 .thenApply(grants -> IntStream.range(0, plans.size())
                         .mapToObj(i -> {
                             Row row = found.get(i).row();
@@ -507,7 +513,8 @@ final class SensorWriter {
         if (present == null) {
             return Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor, restoredMillis), HeapRoom.LASTING);
         }
-        long untilMillis = saved.elsewhereUntilMillis(present, restoredMillis);
+        long untilMillis = saved.elsewhereUntilMillis(
+                present, restoredMillis, metadata.topology().cluster().getId() != 0);
         if (untilMillis == 0) {
             return Plan.of(found, null, HeapRoom.NONE);
         }

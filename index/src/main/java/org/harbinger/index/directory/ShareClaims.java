@@ -38,17 +38,20 @@ final class ShareClaims {
      * @param next empty for a removal
      */
     record Write(Found before, Registration next, long version) {
-        /** The old device gets a claim for nothing, which only tells its sweeper to look. */
         Stream<Share> claims(boolean notesJoins) {
             Sensor old = old();
-            boolean sameDevice = oldDevice().equals(next.getDevice());
-            if (sameDevice && (old == null || oldDevice().isEmpty() || old.readsPerHour() == next.getReadsPerHour())) {
-                return Stream.empty();
-            }
-            return Stream.of(
-                            claim(notesJoins && bringsItsHour()),
-                            share(sameDevice ? "" : oldDevice(), id(), 0, version))
-                    .filter(share -> !share.getDevice().isEmpty());
+            boolean same = oldDevice().equals(next.getDevice())
+                    && (old == null || old.readsPerHour() == next.getReadsPerHour());
+            return same || next.getDevice().isEmpty()
+                    ? Stream.empty()
+                    : Stream.of(claim(notesJoins && bringsItsHour()));
+        }
+
+        /** The old device gets a claim for nothing, which only tells its sweeper to look. */
+        Stream<Share> farewell() {
+            return oldDevice().isEmpty() || oldDevice().equals(next.getDevice())
+                    ? Stream.empty()
+                    : Stream.of(share(oldDevice(), id(), 0, version));
         }
 
         private Share claim(boolean joined) {
@@ -117,8 +120,33 @@ final class ShareClaims {
         this.recount = recount;
     }
 
-    /** Writes that name no device cost no call. */
-    CompletableFuture<Grants> claim(Stream<Write> writes, boolean dryRun, RetryDeadline deadline) {
+    /**
+     * Writes that name no device cost no call. An old device hears only of a write that was granted, since its sweeper would use up
+     * the version of one that is never made.
+     */
+    CompletableFuture<Grants> claim(Stream<Write> writes, @Nullable DryShares dryRun, RetryDeadline deadline) {
+        List<Write> all = writes.toList();
+        return claimNewShares(all, dryRun, deadline).thenCompose(grants -> {
+            List<Share> farewells = all.stream()
+                    .filter(write -> dryRun == null && !grants.refusals.containsKey(write.id()))
+                    .flatMap(Write::farewell)
+                    .toList();
+            return directory
+                    .commitShares(Step.STEP_CLAIM, farewells, deadline)
+                    .thenAccept(this::requireCounted)
+                    .thenApply(_ -> grants);
+        });
+    }
+
+    private void requireCounted(List<ShareVerdict> verdicts) {
+        if (verdicts.stream().anyMatch(ShareVerdict::getNeedsRecount)) {
+            recount.start();
+            throw RetryDeadline.notYet("the shares of devices are being counted again after a forced recovery");
+        }
+    }
+
+    private CompletableFuture<Grants> claimNewShares(
+            List<Write> writes, @Nullable DryShares dryRun, RetryDeadline deadline) {
         boolean notesJoins = versions.has(ClusterVersion.SAFER_RULES);
         Map<String, Refusal> refusals = new HashMap<>();
         List<Share> claims = new ArrayList<>();
@@ -134,14 +162,11 @@ final class ShareClaims {
         if (claims.isEmpty()) {
             return CompletableFuture.completedFuture(new Grants(refusals, Set.of()));
         }
-        return directory
-                .commitShares(dryRun ? Step.STEP_CHECK : Step.STEP_CLAIM, claims, deadline)
+        return (dryRun == null
+                        ? directory.commitShares(Step.STEP_CLAIM, claims, deadline)
+                        : dryRun.claim(claims, deadline))
                 .thenApply(verdicts -> {
-                    if (verdicts.stream().anyMatch(ShareVerdict::getNeedsRecount)) {
-                        recount.start();
-                        throw RetryDeadline.notYet(
-                                "the shares of devices are being counted again after a forced recovery");
-                    }
+                    requireCounted(verdicts);
                     Set<String> resting = new HashSet<>();
                     for (int i = 0; i < claims.size(); i++) {
                         if (verdicts.get(i).getInTheWayCount() > 0) {

@@ -42,7 +42,8 @@ class EveryFieldTest {
             id: "read" reports: true carried {
               debt_ms: 80000000 last_seq: 90 kind: "bike-dock" model_version: 3 misses: 2 model_outdated: true
               reading { value: 7 seq: 88 taken_at_ms: LATELY }
-              stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER }
+              stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER
+                visited { lat: 51.50003 lon: -0.12 } }
               pushed { numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 }
               reporting { may_hold_arm: true offender: true abandoned_arms: 1
                 origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
@@ -152,7 +153,7 @@ class EveryFieldTest {
     void aSmallMoveKeepsTheReading() {
         putAll(51.50002, "a");
 
-        assertChangedAtMost(cluster, "version lat carried.stay.start carried.stay.nudged_at_ms");
+        assertChangedAtMost(cluster, "version lat carried.stay.visited carried.stay.start carried.stay.nudged_at_ms");
     }
 
     @Test
@@ -171,7 +172,8 @@ class EveryFieldTest {
 
         assertChangedAtMost(
                 cluster,
-                SAID + SCHEDULE + "version carried.model_version carried.stay.start carried.stay.nudged_at_ms");
+                SAID + SCHEDULE
+                        + "version carried.model_version carried.stay.visited carried.stay.start carried.stay.nudged_at_ms");
     }
 
     @Test
@@ -192,7 +194,7 @@ class EveryFieldTest {
         assertChangedAtMost(
                 next,
                 DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms"
-                        + " carried.reporting.origin.failed_tries carried.reporting.origin.unplaced_boot");
+                        + " carried.stay.visited carried.reporting.origin.failed_tries carried.reporting.origin.unplaced_boot");
     }
 
     @Test
@@ -268,7 +270,8 @@ class EveryFieldTest {
 
     private static void flatten(String prefix, Message message, Map<String, Object> into) {
         message.getAllFields().forEach((field, value) -> {
-            if (value instanceof Message inner) {
+            // The first of a list stands for it.
+            if ((value instanceof List<?> list ? list.getFirst() : value) instanceof Message inner) {
                 flatten(prefix + field.getName() + ".", inner, into);
             } else {
                 into.put(prefix + field.getName(), value);

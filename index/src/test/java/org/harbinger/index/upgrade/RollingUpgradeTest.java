@@ -148,6 +148,19 @@ class RollingUpgradeTest {
         assertThat(finalized).isStrictlyBetween(0, moments);
     }
 
+    /** Once one folder has the version, a mere restart would put it in use. So the command must not stop half way. */
+    @Test
+    void shouldFinalizeThoughOneDiskStalls() {
+        roll(NEW, site.boxes);
+        last.machine.disk().setHung(true);
+
+        assertThat(finalizeUpgrade().version()).isEqualTo(NEW_VERSION);
+
+        last.machine.disk().setHung(false);
+        site.runSeconds(60);
+        assertWholeAt(NEW_VERSION);
+    }
+
     /** The lost servers finalized an upgrade that the survivor never heard of. Their history is given up, and that with it. */
     @Test
     void shouldTakeNoVersionFromServersThatARecoveryWroteOff() {

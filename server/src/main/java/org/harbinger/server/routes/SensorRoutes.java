@@ -119,7 +119,7 @@ public final class SensorRoutes {
     private Object putAll(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
         return JsonLines.parse(request.body(), fields -> Bodies.sensor(fields, null))
-                .writeTo(request, dryRun ? registry::checkAll : registry::putAll);
+                .writeTo(request, dryRun ? registry.dryRun()::apply : registry::putAll);
     }
 
     private SensorState.Page list(Request request) {
