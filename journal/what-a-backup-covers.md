@@ -19,7 +19,7 @@ A restore adds sensors too, and so takes the mark away. The loss therefore keeps
 **Limits.**
 
 - The mark is for the whole cluster. A sensor that was added to an unharmed shard also makes the restore ask for `--abandon`. So does a backup of 0.2.0, which has no mark.
-- If the map itself is turned back to before the mark was taken away, the mark returns. That is one of the changes that only the lost servers held, of which a recovery already warns.
+- If the map itself is turned back to before the mark was taken away, the mark returned. That gave complete answers without an acknowledged sensor, so [a recovery that forces the map now drops the mark](missing-sensors.md).
 - A backup must work when disks are full, so it goes on without a mark if none can be set in 10 s.
 
 **A test that held the old rule.** `RandomDisastersTest` registers ids again after its backup, and expected every restore to end with nothing missing. One seed of 30 lost a shard with its rows, and now ended with "may still be missing".
