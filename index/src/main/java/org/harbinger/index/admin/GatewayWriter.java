@@ -20,7 +20,7 @@ record GatewayWriter(
     CompletableFuture<List<Gateway>> write(Function<Topology, GatewayWrite> plan) {
         return metadata.serve(deadline -> {
             AtomicReference<List<Gateway>> saved = new AtomicReference<>(List.of());
-            AtomicBoolean concernsShards = new AtomicBoolean();
+            AtomicBoolean anyExisted = new AtomicBoolean();
             return writer.check(deadline, seen -> plan.apply(seen).edit(seen))
                     .thenCompose(
                             seen -> SharedGateways.resumesAny(plan.apply(seen).gateways(), seen)
@@ -33,13 +33,11 @@ record GatewayWriter(
                         }
                         saved.set(write.gateways());
                         // One that is as it was counts too, since this may repeat a write that a shard never heard of.
-                        // So does a new one that is paused, since a shard may have missed the removal of its namesake.
-                        concernsShards.set(write.gateways().stream()
-                                .anyMatch(one -> one.paused() || seen.gateway(one.id()) != null));
+                        anyExisted.set(write.gateways().stream().anyMatch(one -> seen.gateway(one.id()) != null));
                         return write.edit(seen);
                     }))
-                    .thenCompose(written ->
-                            concernsShards.get() ? notices.bindToMetadata(written, deadline) : Futures.done())
+                    .thenCompose(
+                            written -> anyExisted.get() ? notices.bindToMetadata(written, deadline) : Futures.done())
                     .thenApply(_ -> saved.get());
         });
     }

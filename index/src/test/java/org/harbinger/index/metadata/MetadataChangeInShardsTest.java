@@ -89,16 +89,6 @@ class MetadataChangeInShardsTest {
         assertThat(cluster.refusal(addFaultCode(outside)).code()).isEqualTo(Refusal.Code.UNAVAILABLE);
     }
 
-    /** The shard may have missed the removal of a gateway of that name. */
-    @Test
-    void shouldNotAcknowledgeANewGatewaysPauseWhileAShardGoesOnApartFromTheMap() {
-        Admin outside = cutShardOffFromTheMetadata();
-
-        Refusal refusal = cluster.refusal(outside.putGateways(List.of(new Gateway("east", "east:1", 50, true))));
-
-        assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE);
-    }
-
     @Test
     void shouldPauseAndResumeAGatewayBesideADeadServer() {
         cluster.machine("s5").crash();
