@@ -110,10 +110,16 @@ public final class Bugs {
 
     /** The log starts each fsync, and does not wait for it. */
     public static final class AcknowledgedBeforeTheSync {
-        @Replaces(call = "AppendFile.sync", in = "cluster.store.SharedLog")
+        @Replaces(call = "AppendFile.sync", in = "cluster.store.BlockFile")
         public static CompletableFuture<Void> sync(AppendFile file) {
             file.sync();
             return CompletableFuture.completedFuture(null);
+        }
+
+        /** A mark that has overtaken its block would stop the cluster, before the checker could see the loss. */
+        @Replaces(call = "SyncMarks.showLoss", in = "cluster.store.LogRecovery")
+        public static boolean showLoss(Object marks, int intactBytes, int segmentBytes) {
+            return false;
         }
 
         private AcknowledgedBeforeTheSync() {}
