@@ -21,6 +21,8 @@ OLD_RELEASES = {
     "failed_finalize_takes_effect": "a22198db",
     "old_export_drops_device": "a22198db",
     "move_under_old_release_keeps_samples": "aa481e6",
+    "restore_wipes_readings_after_upgrade": "aa481e6",
+    "upgrade_leaves_replicas_apart": "47b4fe5",
 }
 
 

@@ -83,8 +83,8 @@ class SearchBodyTest {
             String body = """
                     {'intersects':{'type':'FeatureCollection','features':[
                       {'geometry':{'type':'%s','coordinates':[]}},
-                      {'geometry':{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,1],[0,0]]]}}]}}""";
-            assertThat(parse(body.formatted(type))).isEqualTo(PolygonArea.of(TRIANGLE));
+                      {'geometry':{'type':'Polygon','coordinates':[[[0,0],[1,0],[0,1],[0,0]]]}}]}}""".formatted(type);
+            assertThat(parse(body)).isEqualTo(PolygonArea.of(TRIANGLE));
         }
     }
 

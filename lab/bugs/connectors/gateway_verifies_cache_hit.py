@@ -1,0 +1,62 @@
+#!/usr/bin/env python3
+"""A reply whose header shows a cache hit verifies a match, if the hit is spelt in any but the plainest way.
+
+Promise: P89, P1, and docs/sensors/device-replies.md ("a hit in Cache-Status, X-Cache or the like").
+
+Steps: Four devices answer with no Age, and with `Cache-Status: edge; hit=?1` (RFC 9211's boolean, written out),
+`hit-front`, `HIT-STALE` or `TCP_REFRESH_FAIL_OLD`. --control sends `Cache-Status: edge; hit`.
+
+Got: all four are verified matches.
+
+Cause: HeaderAge.HIT wants white space, a comma, a semicolon or an underscore after the word, and takes every report
+that it does not know for a miss.
+"""
+
+from sources import (
+    CONTROL,
+    DEVICE_PORT,
+    GATEWAY_PORT,
+    OneServer,
+    await_ready,
+    http,
+    search,
+    serve,
+    spawn,
+    until,
+    verdict,
+)
+
+HEADERS = {
+    "structured": "Cache-Status: edge; hit=?1",
+    "front": "X-Cache-Status: hit-front",
+    "squid": "X-Cache: TCP_REFRESH_FAIL_OLD",
+    "fastly": "X-Cache: HIT-STALE",
+}
+
+
+class Cache(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        header = "Cache-Status: edge; hit" if CONTROL else HEADERS[self.path[1:]]
+        self.wfile.write(f"HTTP/1.1 200 OK\r\n{header}\r\nContent-Length: 2\r\n\r\n12".encode())
+
+
+with OneServer() as rig:
+    serve(DEVICE_PORT, Cache)
+    with open(rig.folder + "/devices.csv", "w") as file:
+        file.write(
+            "id,kind,lat,lon,url\n"
+            + "".join(f"{id},bike-dock,51.5,-0.12,http://127.0.0.1:{DEVICE_PORT}/{id}\n" for id in HEADERS)
+        )
+    spawn(rig, "g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+    await_ready(rig, "g")
+    rig.add_gateway()
+    assert rig.command("import", "devices.csv", "--gateway", "g")[0] == 0
+    rows = until(
+        lambda: all(row.get("age_s") is not None for row in found.values()) and found
+        if (found := search(rig, "kind=bike-dock&gte=5&confidence=1"))
+        else None,
+        "the reads",
+        60,
+    )
+    verified = [HEADERS[id] for id, row in rows.items() if row["label"] == "verified-match"]
+    verdict(verified, f"replies with these headers verified a match: {verified}")
