@@ -22,6 +22,11 @@ The deep look, its ranks and the tier of late matches are gone. No message betwe
 
 Reading the code showed one more cut on the wrong facts. A shard that was asked for only part of its range ranked all of its sensors, and filtered afterwards. It now filters first.
 
+## The check
+
+`BruteForceTest` holds the rule exactly, and now also stages pushes, splits, slow replies and spent allowances. We ran seeds 50,000 to 50,999, with 150 searches each:
+300 seeds of that new property, 500 of strict searches, and 200 of the other two. 999 passed. The last found [a wrong reason](bugs/spent-sensor-called-unavailable.md), not a wrong order. With that fixed, all 1,000 ran again and passed.
+
 ## Cost
 
 Only searches with `confidence=1` that may wait pay anything, and we did not time it. Each part has 2 × `limit` + 20 rows, and the shard usually widens its scope for them, which in a box is a second pass.

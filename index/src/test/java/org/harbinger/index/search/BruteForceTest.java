@@ -89,6 +89,11 @@ class BruteForceTest {
         judgeAll(seed, this::troubledTop);
     }
 
+    @Example
+    void soDoesTopWhenTheLeaderOfSpentSensorsCannotBeReached() {
+        judgeAll(50_313, this::troubledTop);
+    }
+
     /** A split is left running, so the query may meet it, and may go by metadata from before it. */
     private Query troubledTop() {
         cluster.await(cluster.registry()

@@ -43,6 +43,9 @@ public final class SensorRoutes {
     private static final int DEFAULT_PAGE = 1000;
     private static final int MAX_LOOKUP_BYTES = 2 << 20;
 
+    /** A usual sensor, while its page is made. A backup's four pages at once fit in a heap of 256 MB. */
+    private static final long LISTED_SENSOR_BYTES = 1_000;
+
     private record ContactView(
             long seq,
             Instant at,
@@ -126,6 +129,7 @@ public final class SensorRoutes {
         Parameters given = request.parameters();
         int limit = given.integer("limit", DEFAULT_PAGE);
         Refusal.require(limit >= 1 && limit <= Registry.MAX_BATCH, "limit", "must be from 1 to 10000");
+        request.hold(LISTED_SENSOR_BYTES * limit);
         int minMisses = given.integer("min_misses", 0);
         boolean onlyStuck = given.flag("stuck");
         boolean models = given.flag("models");
@@ -153,6 +157,7 @@ public final class SensorRoutes {
     private SensorState.Page lookUp(Request request) {
         List<String> ids = request.fields().allowOnly(List.of("ids")).texts("ids");
         Refusal.require(ids.size() <= Registry.MAX_BATCH, "ids", "must hold at most 10000 ids");
+        request.hold(LISTED_SENSOR_BYTES * ids.size());
         ids.forEach(id -> Names.requireId("ids", id));
         boolean models = request.parameters().flag("models");
         boolean wasWhole = isWhole();
