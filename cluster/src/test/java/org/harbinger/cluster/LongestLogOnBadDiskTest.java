@@ -1,0 +1,67 @@
+package org.harbinger.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All servers restart, and the one with the longest log cannot lead. */
+@Tag("fast")
+class LongestLogOnBadDiskTest {
+    private static final long GROUP = 1;
+
+    @ParameterizedTest
+    @CsvSource({"4, full", "5, full", "4, hung", "5, hung", "4, slow", "5, slow"})
+    void theOthersGoOnAsIfItWereDead(int servers, String how) {
+        RegisterCluster cluster = new RegisterCluster(servers);
+        cluster.create(GROUP, cluster.names.toArray(String[]::new));
+        cluster.write("a", GROUP, 7);
+        List<String> others = cluster.names.subList(1, servers);
+        others.forEach(name -> cluster.machine(name).losePower());
+        var _ = cluster.replica("a", GROUP).propose(Register.write(8, 0));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.machine("a").losePower();
+
+        SimDisk disk = cluster.machine("a").disk();
+        disk.setFull(how.equals("full"));
+        disk.setHung(how.equals("hung"));
+        disk.slow(how.equals("slow") ? Duration.ofSeconds(2) : SimDisk.USUAL_SYNC);
+        cluster.boot("a");
+        cluster.simulation.runFor(Duration.ofSeconds(15));
+        others.forEach(cluster::boot);
+
+        assertThat(cluster.read("b", GROUP)).isIn(7L, 8L);
+        cluster.write("b", GROUP, 9);
+
+        disk.setFull(false);
+        disk.setHung(false);
+        disk.slow(SimDisk.USUAL_SYNC);
+        cluster.place("b", GROUP, cluster.names.toArray(String[]::new));
+        assertThat(cluster.read("a", GROUP)).isEqualTo(9);
+    }
+
+    @Test
+    void twoOfThreeWaitForItSinceOneOfThemMayHaveForgottenAWrite() {
+        RegisterCluster cluster = new RegisterCluster(3);
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        SimDisk.Image old = cluster.machine("b").disk().copy();
+        cluster.crash("c");
+        cluster.write("a", GROUP, 8);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.crash("a", "b");
+        cluster.machine("b").disk().restore(old);
+        cluster.machine("a").disk().setFull(true);
+        cluster.names.forEach(cluster::boot);
+
+        cluster.assertStuck(GROUP);
+
+        cluster.machine("a").disk().setFull(false);
+        assertThat(cluster.read("b", GROUP)).isEqualTo(8);
+    }
+}
