@@ -47,7 +47,7 @@ final class CopyRepairs {
         List<String> servers = new ArrayList<>(group.getWantedList());
         List<String> attainable = attainable(servers, load.voters(), VoterPolicy.plannedFor(group));
         if (!attainable.containsAll(servers)) {
-            layout.want(group, attainable);
+            want(group, attainable);
             return;
         }
         Optional<String> hopeless = servers.stream()
@@ -67,11 +67,16 @@ final class CopyRepairs {
                 || (Balancer.isSettled(group) && (leaving.isPresent() || servers.size() < Replicas.SMALLEST_SIZE))) {
             leaving.ifPresent(servers::remove);
             if (servers.size() >= layout.policy().votersOf(group)) {
-                layout.want(group, servers);
+                want(group, servers);
             } else {
                 addBest(group, servers);
             }
         }
+    }
+
+    /** Goes straight to fewer than {@code servers} where a fourth or fifth would give one zone half of the votes. */
+    private void want(GroupEntry group, List<String> servers) {
+        layout.want(group, new Resizing(layout).atMost(servers.size(), servers, group));
     }
 
     /** One that is down is left to {@link #attainable}. */
@@ -90,7 +95,7 @@ final class CopyRepairs {
             return addBest(group, servers);
         }
         substitute.ifPresent(servers::add);
-        layout.want(group, servers);
+        want(group, servers);
         return true;
     }
 
@@ -126,7 +131,7 @@ final class CopyRepairs {
         urgentCopyWaits |= servers.size() < Replicas.SMALLEST_SIZE && (!canSend || !best.equals(chosen));
         best.ifPresent(server -> {
             servers.add(server);
-            layout.want(group, servers);
+            want(group, servers);
         });
         return best.isPresent();
     }

@@ -98,14 +98,18 @@ public final class Resizing {
                 : group.getWantedList();
     }
 
-    /** The last is in the most crowded zone, and there a newcomer or else the most burdened. The leader is the last of its zone to go. */
+    /**
+     * The last is down or draining, or else in the most crowded zone, and there a newcomer or else the most burdened. The leader is
+     * the last of its zone to go.
+     */
     private List<String> mostWantedFirst(List<String> servers, GroupEntry group) {
         List<String> left = new ArrayList<>(servers);
         List<String> ranked = new ArrayList<>();
         while (!left.isEmpty()) {
             String last = Collections.max(
                     left,
-                    Comparator.<String>comparingLong(server -> layout.zoneMates(server, left))
+                    Comparator.<String, Boolean>comparing(server -> !layout.isAvailable(server))
+                            .thenComparingLong(server -> layout.zoneMates(server, left))
                             .thenComparing(server -> !group.getWantedList().contains(server))
                             .thenComparing(server -> !server.equals(group.getWanted(0)))
                             .thenComparingDouble(layout.burdens()::of));
