@@ -57,6 +57,9 @@ public final class Cluster {
         ServerIdentity identity = ServerIdentity.open(host, config, random);
         SnapshotFiles snapshots = new SnapshotFiles(host);
         LogRecovery recovery = LogRecovery.read(host.disk(), snapshots, identity.hasPeers(seeds));
+        if (!identity.hasPeers(seeds)) {
+            identity.recoverVersion(recovery.highestVersion()); // No frame will tell it.
+        }
         Contents folder = new Contents(host);
         NetworkRpc rpc = new NetworkRpc(host, config, seeds, identity, folder, random);
         LocalReplicas replicas = new LocalReplicas(host, config, rpc, snapshots, recovery);

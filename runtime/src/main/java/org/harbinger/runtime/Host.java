@@ -30,8 +30,16 @@ public interface Host {
         return loops().getFirst();
     }
 
-    /** Runs long or blocking work, in no set order. An exception that escapes a task halts the process. */
+    /** Runs long work that touches no file, in no set order. An exception that escapes a task halts the process. */
     Executor background();
+
+    /**
+     * Like {@link #background}, for work that reads or writes files. A disk that hangs blocks these threads for good, so give a
+     * deadline to whatever waits for them, and queue no task again before its last run has ended.
+     */
+    default Executor fileWork() {
+        return background();
+    }
 
     /** Like {@link #background}, for work that a query waits for. It has the priority of the query loops, so a busy machine does not starve it. */
     default Executor longQueries() {
@@ -39,7 +47,7 @@ public interface Host {
     }
 
     /**
-     * Like {@link #background}, for brief writes to the disk, which then wait behind no long work. A sync that one of
+     * Like {@link #fileWork}, for brief writes to the disk, which then wait behind no long work. A sync that one of
      * them begins may block it, and so need no other thread.
      */
     default Executor diskWriter() {

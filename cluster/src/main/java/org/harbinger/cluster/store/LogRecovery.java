@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.EntryRun;
@@ -64,6 +65,7 @@ public final class LogRecovery {
     private int lastIntactBytes;
     private int lastMarksBytes;
     private int previousSegmentBytes;
+    private int highestVersion = Versions.UNKNOWN;
     private boolean damaged;
 
     private LogRecovery() {}
@@ -109,6 +111,11 @@ public final class LogRecovery {
         List<Checkpoint> taken = List.copyOf(replicas);
         replicas.clear();
         return taken;
+    }
+
+    /** The highest cluster version of any entry on the disk, even one that a snapshot has replaced. */
+    public int highestVersion() {
+        return highestVersion;
     }
 
     Segments segments() {
@@ -158,6 +165,8 @@ public final class LogRecovery {
             }
             for (LogRecord record : block.getRecordsList()) {
                 segments.note(segment, record);
+                noteVersions(record.getRun().getEntriesList());
+                noteVersions(record.getCheckpoint().getEntriesList());
                 apply(record);
             }
             offset += Blocks.HEADER_BYTES + length;
@@ -174,6 +183,10 @@ public final class LogRecovery {
             // The gap keeps the damage known until each group has a checkpoint that says that it is incomplete.
             lastBytes = Arrays.copyOf(bytes, endIsLost ? Math.max(intactBytes + 1, marks.markedBytes()) : intactBytes);
         }
+    }
+
+    private void noteVersions(List<Entry> entries) {
+        entries.forEach(entry -> highestVersion = Math.max(highestVersion, entry.getVersion()));
     }
 
     private void noteDamage(long segment, int offset) {

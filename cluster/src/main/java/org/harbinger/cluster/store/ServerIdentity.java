@@ -54,6 +54,10 @@ public final class ServerIdentity {
     private CompletableFuture<Void> saved = CompletableFuture.allOf();
 
     private boolean changed;
+
+    /** Held while the file is written, so that a disk that hangs blocks no change. It guards {@link #closed}. */
+    private final Object writer = new Object();
+
     private boolean closed;
 
     private ServerIdentity(Host host, ClusterConfig config, @Nullable ServerFile found, RandomGenerator random) {
@@ -79,7 +83,12 @@ public final class ServerIdentity {
 
     /** Claims an empty folder, or checks a used one. Throws, changing nothing, if it belongs to someone else. */
     public static ServerIdentity open(Host host, ClusterConfig config, RandomGenerator random) throws IOException {
-        ServerFile stored = host.disk().list().contains(FILE) ? read(host) : null;
+        TwinBlocks found =
+                TwinBlocks.decode(FileContents.read(host.disk(), FILE, true).bytes());
+        ServerFile stored = found.payload() == null ? null : ServerFile.parseFrom(found.payload());
+        if (found.damaged() && host.disk().list().contains(FILE)) {
+            LOG.warn("The file '{}' in the data folder is damaged, and is written anew", FILE);
+        }
         if (stored != null && !stored.getClusterId().equals(config.clusterId())) {
             throw new IOException("the data folder belongs to another cluster (" + stored.getClusterId() + ", not "
                     + config.clusterId() + "); use that cluster's credentials, or an empty folder");
@@ -88,11 +97,27 @@ public final class ServerIdentity {
             throw new IOException("the data folder belongs to server " + stored.getServer() + ", not " + config.server()
                     + "; use that name, or an empty folder");
         }
-        int version = versionOf(stored);
+        requireSpoken(versionOf(stored), config);
+        ServerIdentity identity = new ServerIdentity(host, config, stored, random);
+        if (stored != null && found.damaged()) {
+            identity.change();
+        }
+        return identity;
+    }
+
+    private static void requireSpoken(int version, ClusterConfig config) throws IOException {
         if (version != Versions.UNKNOWN && !config.versions().contains(version)) {
             throw new IOException(describeMismatch("its data folder has", version, config.versions()));
         }
-        return new ServerIdentity(host, config, stored, random);
+    }
+
+    /** Takes the version of the log's entries if the file has lost its own. Call it before the version is first used. */
+    public synchronized void recoverVersion(int logged) throws IOException {
+        if (version == Versions.UNKNOWN) {
+            requireSpoken(logged, config);
+            version = logged;
+            savedVersion = logged;
+        }
     }
 
     private static int versionOf(@Nullable ServerFile stored) {
@@ -107,16 +132,6 @@ public final class ServerIdentity {
                 + (tooOld
                         ? "An upgrade has been finalized, so start this server with the newer release."
                         : "Upgrade one release at a time, and run `harbinger upgrade finalize` after each.");
-    }
-
-    private static @Nullable ServerFile read(Host host) throws IOException {
-        byte[] bytes = FileContents.read(host.disk(), FILE, true).bytes();
-        int length = Blocks.payloadLength(bytes, 0, 0);
-        if (length >= 0) {
-            return ServerFile.parser().parseFrom(bytes, Blocks.HEADER_BYTES, length);
-        }
-        LOG.warn("The file '{}' in the data folder is damaged, and is written anew", FILE);
-        return null;
     }
 
     public static Holder holder(ServerAddress entry) {
@@ -246,33 +261,38 @@ public final class ServerIdentity {
         return saved;
     }
 
-    public synchronized void close() {
-        closed = true;
+    public void close() {
+        synchronized (writer) {
+            closed = true;
+        }
     }
 
-    private void change() {
+    private synchronized void change() {
         changed = true;
         if (saved.isDone()) {
             saved = new CompletableFuture<>();
-            host.background().execute(this::save);
+            host.fileWork().execute(this::save);
         }
     }
 
-    private synchronized void save() {
-        if (closed) {
-            return;
+    private void save() {
+        synchronized (writer) {
+            if (closed) {
+                return;
+            }
+            write(takeChanges())
+                    .thenCompose(_ -> host.disk().rename(DRAFT, FILE))
+                    .whenCompleteAsync(
+                            (_, failure) -> afterSave(failure == null),
+                            host.loops().getFirst());
         }
-        changed = false;
-        write().thenCompose(_ -> host.disk().rename(DRAFT, FILE))
-                .whenCompleteAsync(
-                        (_, failure) -> afterSave(failure == null), host.loops().getFirst());
     }
 
     private void afterSave(boolean succeeded) {
         CompletableFuture<Void> done;
         synchronized (this) {
             if (changed || !succeeded) {
-                Runnable again = () -> host.background().execute(this::save);
+                Runnable again = () -> host.fileWork().execute(this::save);
                 host.loops().getFirst().schedule(succeeded ? 0 : RETRY_NANOS, again);
                 return;
             }
@@ -283,7 +303,8 @@ public final class ServerIdentity {
         done.complete(null);
     }
 
-    private CompletableFuture<Void> write() {
+    private synchronized ServerFile takeChanges() {
+        changed = false;
         ServerFile.Builder content = ServerFile.newBuilder()
                 .setClusterId(config.clusterId())
                 .setServer(config.server())
@@ -296,9 +317,13 @@ public final class ServerIdentity {
             content.setHistory(history);
         }
         new TreeMap<>(holders).values().forEach(holder -> content.addAddresses(entry(holder)));
+        return content.build();
+    }
+
+    private CompletableFuture<Void> write(ServerFile content) {
         try (AppendFile file = host.disk().append(DRAFT)) {
             file.truncate(0);
-            file.write(Blocks.encode(content.build(), 0, 0));
+            file.write(TwinBlocks.encode(content));
             return file.sync();
         } catch (IOException failure) {
             return CompletableFuture.failedFuture(failure);
