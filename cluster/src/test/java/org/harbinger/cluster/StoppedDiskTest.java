@@ -58,6 +58,24 @@ class StoppedDiskTest {
     }
 
     @Test
+    void eachServerKnowsWhetherItsDiskIsTheOnlyFullOne() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.write("a", GROUP, 7);
+        cluster.names.forEach(name -> cluster.machine(name).disk().setFull(true));
+        cluster.replica("a", GROUP).propose(Register.write(8, 0));
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(cluster.names)
+                .map(cluster::on)
+                .allMatch(Replicas::isDiskFull)
+                .allMatch(Replicas::isAnotherDiskFull);
+
+        List.of("a", "b").forEach(name -> cluster.machine(name).disk().setFull(false));
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.on("c").isDiskFull()).isTrue();
+        assertThat(cluster.on("c").isAnotherDiskFull()).isFalse();
+    }
+
+    @Test
     void aLeaderWhoseDiskHasRoomOnlyForTheLogHandsOver() {
         cluster.create(GROUP, "a", "b", "c");
         cluster.machine("a").disk().setFullFor("snapshot-");

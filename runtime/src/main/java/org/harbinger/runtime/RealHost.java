@@ -83,6 +83,7 @@ public final class RealHost implements Host, Network, Closeable {
     private final EventLoopGroup acceptor = NettyTransport.newEventLoops("accept", 1);
     private final Map<EventLoop, NettyLoop> wrappers = new HashMap<>();
     private final ExecutorService background;
+    private final ExecutorService fileWork;
     private final ExecutorService longQueries;
     private final ExecutorService resolver = newPool("resolve", RESOLVER_THREADS, Thread.NORM_PRIORITY);
     private final ExecutorService handshakes = newPool("handshake", 1, Thread.NORM_PRIORITY);
@@ -115,6 +116,7 @@ public final class RealHost implements Host, Network, Closeable {
             state.group.forEach(loop -> Cork.install(loopOf((EventLoop) loop)));
         }
         this.background = newPool("background", Math.max(2, threads), BACKGROUND_PRIORITY);
+        this.fileWork = newPool("file", Math.max(2, threads), BACKGROUND_PRIORITY);
         this.longQueries = newPool("long-query", Math.max(2, threads), Thread.NORM_PRIORITY);
     }
 
@@ -201,6 +203,11 @@ public final class RealHost implements Host, Network, Closeable {
     }
 
     @Override
+    public Executor fileWork() {
+        return task -> fileWork.execute(NettyLoop.guarded(task, this::halt));
+    }
+
+    @Override
     public Executor longQueries() {
         return task -> longQueries.execute(NettyLoop.guarded(task, this::halt));
     }
@@ -267,6 +274,7 @@ public final class RealHost implements Host, Network, Closeable {
                 .toList()
                 .forEach(Future::awaitUninterruptibly);
         background.close();
+        fileWork.close();
         longQueries.close();
         if (disk instanceof FileDisk files) {
             files.close();

@@ -117,7 +117,7 @@ final class MachineDriver implements io.microraft.statemachine.StateMachine, Int
         return CompletableFuture.runAsync(
                 () -> prepared = guarded(() ->
                         new Prepared(snapshot.getFile(), replica.server.files().prepareRestore(snapshot, machine))),
-                replica.server.host().background());
+                replica.server.host().fileWork());
     }
 
     void forgetPreparedRestore() {

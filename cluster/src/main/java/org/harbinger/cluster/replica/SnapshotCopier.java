@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.store.SnapshotFiles;
 import org.harbinger.cluster.wire.ChunkRequest;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotCopier {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotCopier.class);
     private static final int MAX_COPIES = 4;
+    private static final int MAX_QUEUED_READS = 256;
     private static final int MAX_TRIES = 4;
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(2);
 
@@ -32,6 +35,7 @@ final class SnapshotCopier {
         DAMAGED
     }
 
+    private final AtomicInteger queuedReads = new AtomicInteger();
     private final Host host;
     private final Rpc rpc;
     private final SnapshotFiles files;
@@ -69,8 +73,14 @@ final class SnapshotCopier {
     }
 
     private CompletableFuture<ByteString> serve(ChunkRequest request) {
+        if (queuedReads.incrementAndGet() > MAX_QUEUED_READS) {
+            queuedReads.decrementAndGet();
+            return CompletableFuture.failedFuture(
+                    new ClusterException(ClusterException.Reason.BUSY, "too many chunks wait for the disk"));
+        }
         CompletableFuture<ByteString> chunk = new CompletableFuture<>();
-        host.background().execute(() -> {
+        host.fileWork().execute(() -> {
+            queuedReads.decrementAndGet();
             try {
                 chunk.complete(files.readChunk(request.getFile(), request.getOffset()));
             } catch (IOException unreadable) {
@@ -118,7 +128,7 @@ final class SnapshotCopier {
             rpc.call(server, Services.CHUNK, request, CHUNK_TIMEOUT).whenComplete((chunk, failure) -> {
                 if (failure == null) {
                     tries = 0;
-                    host.background().execute(() -> store(chunk));
+                    host.fileWork().execute(() -> store(chunk));
                 } else if (++tries < MAX_TRIES) {
                     next();
                 } else {

@@ -106,7 +106,7 @@ public final class SharedLog {
     public synchronized void flush() {
         if (!writing && !queue.isEmpty()) {
             writing = true;
-            host.diskWriter().execute(this::writeNext);
+            writeSoon();
         }
     }
 
@@ -157,6 +157,16 @@ public final class SharedLog {
             closed = true;
             closeFiles();
         }
+    }
+
+    /** The wait for a thread counts too, since other files' syncs may hang on all of them. */
+    private void writeSoon() {
+        beginAttempt();
+        host.diskWriter().execute(this::writeNext);
+    }
+
+    private void beginAttempt() {
+        attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
     }
 
     private void writeNext() {
@@ -212,7 +222,7 @@ public final class SharedLog {
             if (closed) {
                 return;
             }
-            attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
+            beginAttempt();
             try {
                 write.begin().whenComplete((_, failure) -> synced(write, next, failure));
             } catch (IOException failure) {
@@ -279,7 +289,7 @@ public final class SharedLog {
             listeners.clear();
             writing = !queue.isEmpty();
             if (writing) {
-                host.diskWriter().execute(this::writeNext);
+                writeSoon();
             }
         }
         due.forEach(Runnable::run);

@@ -73,7 +73,7 @@ public final class SnapshotFiles {
     public CompletableFuture<SnapshotInfo> write(long group, SnapshotInfo place, StateMachine.Snapshot capture) {
         String name = newName(group);
         CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
-        host.background().execute(() -> {
+        host.fileWork().execute(() -> {
             CRC32C crc = new CRC32C();
             try (AppendFile file = disk.append(name)) {
                 OutputStream out = new BufferedOutputStream(new CheckedOutputStream(file, crc), BUFFER_BYTES);
@@ -168,7 +168,7 @@ public final class SnapshotFiles {
     /** Deletes a file in the background. */
     public void delete(String name) {
         if (!name.isEmpty()) {
-            host.background().execute(() -> deleteNow(name));
+            host.fileWork().execute(() -> deleteNow(name));
         }
     }
 

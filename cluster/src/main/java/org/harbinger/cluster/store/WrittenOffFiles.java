@@ -35,25 +35,24 @@ public final class WrittenOffFiles {
 
     /** Whether this folder is made of such files, copied without their prefix so as to be read. */
     public static CompletableFuture<Boolean> areBeingRead(Host host) {
-        return CompletableFuture.supplyAsync(() -> list(host.disk()).contains(MARK), host.background());
+        return CompletableFuture.supplyAsync(() -> list(host.disk()).contains(MARK), host.fileWork());
     }
 
     /** Tries once, in the background. It is safe to repeat, also after a crash. */
     public CompletableFuture<Void> keep() {
-        return CompletableFuture.supplyAsync(() -> list(disk), host.background())
-                .thenCompose(files -> {
-                    CompletableFuture<Void> steps = CompletableFuture.allOf();
-                    if (!files.contains(prefix + MARK)) {
-                        for (String name : matching(files, COPIED)) {
-                            steps = steps.thenComposeAsync(_ -> copy(name), host.background());
-                        }
-                        steps = steps.thenComposeAsync(_ -> mark(), host.background());
-                    }
-                    for (String name : matching(files, RENAMED)) {
-                        steps = steps.thenComposeAsync(_ -> disk.rename(name, prefix + name), host.background());
-                    }
-                    return steps.thenRun(() -> LOG.warn("What this server held is kept in the files {}*", prefix));
-                });
+        return CompletableFuture.supplyAsync(() -> list(disk), host.fileWork()).thenCompose(files -> {
+            CompletableFuture<Void> steps = CompletableFuture.allOf();
+            if (!files.contains(prefix + MARK)) {
+                for (String name : matching(files, COPIED)) {
+                    steps = steps.thenComposeAsync(_ -> copy(name), host.fileWork());
+                }
+                steps = steps.thenComposeAsync(_ -> mark(), host.fileWork());
+            }
+            for (String name : matching(files, RENAMED)) {
+                steps = steps.thenComposeAsync(_ -> disk.rename(name, prefix + name), host.fileWork());
+            }
+            return steps.thenRun(() -> LOG.warn("What this server held is kept in the files {}*", prefix));
+        });
     }
 
     private static List<String> list(Disk disk) {

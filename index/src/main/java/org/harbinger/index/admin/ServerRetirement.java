@@ -18,6 +18,9 @@ import org.harbinger.index.placement.wire.Heartbeat;
 
 /** The two steps that take a server out of the cluster: draining its replicas, and removing its entry. */
 record ServerRetirement(MetadataCache metadata, MetadataWriter writer, Surveys surveys) {
+    /** A disk that takes longer counts as failing. */
+    private static final long LONGEST_SAVE_NANOS = 10_000_000_000L;
+
     CompletableFuture<Void> drain(String name, boolean draining) {
         return metadata.serve(deadline -> Futures.discard(
                 writer.edit(deadline, "server " + name, topology -> marking(topology, name, draining))));
@@ -28,7 +31,9 @@ record ServerRetirement(MetadataCache metadata, MetadataWriter writer, Surveys s
                 .thenCompose(reports -> writer.edit(
                         deadline, "server " + name, topology -> removal(topology, name, !reports.isEmpty())))
                 // After a power cut the metadata chooses whom to wait for by the newest stored copy.
-                .thenCompose(_ -> metadata.flush().exceptionally(_ -> null)));
+                .thenCompose(_ -> Futures.discard(CompletableFuture.anyOf(
+                        metadata.flush().exceptionally(_ -> null),
+                        Futures.after(metadata.loop(), LONGEST_SAVE_NANOS)))));
     }
 
     private static List<Entry> marking(Topology topology, String name, boolean draining) {

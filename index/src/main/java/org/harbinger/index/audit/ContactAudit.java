@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -47,6 +48,7 @@ public final class ContactAudit implements ShardContext.ContactLog {
     private final LongAdder[] byPurpose =
             Stream.generate(LongAdder::new).limit(Purpose.values().length).toArray(LongAdder[]::new);
     private final AtomicInteger lookups = new AtomicInteger();
+    private final AtomicBoolean flushing = new AtomicBoolean();
     private Set<String> servers = Set.of();
     private long seqFloor;
     private long seqFloorSeenNanos;
@@ -59,16 +61,21 @@ public final class ContactAudit implements ShardContext.ContactLog {
         this.files = new AuditFiles(host, clock);
         this.recent = new RecentCounts(clock);
         rpc.register(Service.CONTACT_AUDIT.number(), (_, id) -> lookUpHere(id.toStringUtf8()));
-        host.loops()
-                .getFirst()
-                .repeat(
-                        FLUSH_NANOS,
-                        () -> host.background().execute(() -> {
-                            noteRemovedServers();
-                            noteSeqFloor();
-                            recent.advance();
-                            files.flush();
-                        }));
+        host.loops().getFirst().repeat(FLUSH_NANOS, () -> {
+            noteRemovedServers();
+            noteSeqFloor();
+            recent.advance();
+            flushUnlessUnderWay();
+        });
+    }
+
+    private void flushUnlessUnderWay() {
+        if (!flushing.getAndSet(true)) {
+            host.fileWork().execute(() -> {
+                files.flush();
+                flushing.set(false);
+            });
+        }
     }
 
     @Override
@@ -138,7 +145,7 @@ public final class ContactAudit implements ShardContext.ContactLog {
                             noteRemovedServers();
                             return files.find(id).toByteString();
                         },
-                        host.background())
+                        host.fileWork())
                 .whenComplete((_, _) -> lookups.decrementAndGet());
     }
 

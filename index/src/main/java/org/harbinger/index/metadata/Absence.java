@@ -100,7 +100,7 @@ public final class Absence {
         }
         Futures.done()
                 .thenComposeAsync(
-                        _ -> now().map(now -> now.write(host.disk(), FILE)).orElseGet(Futures::done), host.background())
+                        _ -> now().map(now -> now.write(host.disk(), FILE)).orElseGet(Futures::done), host.fileWork())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOG.debug("Cannot write {}", FILE, failure);

@@ -21,7 +21,7 @@ final class MarkedGeneration {
     private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
     private static final long UNWRITABLE_RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private final Executor background;
+    private final Executor fileWork;
     private final MetadataCache metadata;
     private final GenerationMark mark;
     private volatile @Nullable ClusterGeneration marked;
@@ -31,8 +31,8 @@ final class MarkedGeneration {
     private boolean following;
     private boolean complained;
 
-    MarkedGeneration(Executor background, MetadataCache metadata, GenerationMark mark) {
-        this.background = background;
+    MarkedGeneration(Executor fileWork, MetadataCache metadata, GenerationMark mark) {
+        this.fileWork = fileWork;
         this.metadata = metadata;
         this.mark = mark;
         this.marked = mark.read();
@@ -66,7 +66,7 @@ final class MarkedGeneration {
         following = true;
         metadata.refresh()
                 .thenComposeAsync(due -> saveInFolder(of(due)), metadata.loop())
-                .thenAcceptAsync(this::write, background)
+                .thenAcceptAsync(this::write, fileWork)
                 .whenCompleteAsync((_, failure) -> followAgain(failure), metadata.loop());
     }
 

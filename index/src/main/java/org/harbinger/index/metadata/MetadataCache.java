@@ -232,7 +232,7 @@ public final class MetadataCache {
 
     private synchronized CompletableFuture<Topology> save() {
         lastSave = lastSave.handle((_, _) -> topology)
-                .thenComposeAsync(due -> file.save(due).thenApply(_ -> due), host.background());
+                .thenComposeAsync(due -> file.save(due).thenApply(_ -> due), host.fileWork());
         return lastSave;
     }
 

@@ -67,7 +67,7 @@ final class CarriedTime {
         lastLeadMillis = leadMillis;
         dueMillis = nowMillis + PERIOD_MILLIS;
         saving = Futures.done()
-                .thenComposeAsync(_ -> save(savedLeadMillis), host.background())
+                .thenComposeAsync(_ -> save(savedLeadMillis), host.fileWork())
                 .exceptionally(failure -> {
                     LOG.debug("Cannot write {}", FILE, failure);
                     return null;

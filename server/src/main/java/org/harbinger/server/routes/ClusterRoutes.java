@@ -82,6 +82,10 @@ public final class ClusterRoutes {
         if (!isReady(node)) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
         }
+        // Disks of one size fill together, and searches still work then, so they must not all leave the load balancer.
+        if (node.isDiskFull() && !node.isAnotherDiskFull()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server's disk is full or failing");
+        }
         if (node.isCutOff()) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,

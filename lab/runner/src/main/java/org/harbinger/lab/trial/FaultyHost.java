@@ -112,6 +112,11 @@ public final class FaultyHost implements Host, Clock, Network {
     }
 
     @Override
+    public Executor fileWork() {
+        return real.fileWork();
+    }
+
+    @Override
     public Executor diskWriter() {
         return real.diskWriter();
     }
