@@ -106,7 +106,7 @@ public final class SharedLog {
     public synchronized void flush() {
         if (!writing && !queue.isEmpty()) {
             writing = true;
-            writeSoon();
+            host.diskWriter().execute(this::writeNext);
         }
     }
 
@@ -157,16 +157,6 @@ public final class SharedLog {
             closed = true;
             closeFiles();
         }
-    }
-
-    /** The wait for a thread counts too, since other files' syncs may hang on all of them. */
-    private void writeSoon() {
-        beginAttempt();
-        host.diskWriter().execute(this::writeNext);
-    }
-
-    private void beginAttempt() {
-        attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
     }
 
     private void writeNext() {
@@ -222,7 +212,7 @@ public final class SharedLog {
             if (closed) {
                 return;
             }
-            beginAttempt();
+            attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
             try {
                 write.begin().whenComplete((_, failure) -> synced(write, next, failure));
             } catch (IOException failure) {
@@ -289,7 +279,7 @@ public final class SharedLog {
             listeners.clear();
             writing = !queue.isEmpty();
             if (writing) {
-                writeSoon();
+                host.diskWriter().execute(this::writeNext);
             }
         }
         due.forEach(Runnable::run);

@@ -33,6 +33,7 @@ public final class RetryDeadline {
     private final long deadlineNanos;
     private final RequestArrival arrival;
     private boolean forCaller;
+    private boolean forSharedStep;
     private volatile boolean cancelled;
 
     public RetryDeadline(Host host, long nanos) {
@@ -41,6 +42,16 @@ public final class RetryDeadline {
         this.background = host.background();
         this.deadlineNanos = clock.monotonicNanos() + nanos;
         this.arrival = RequestArrival.current(clock);
+    }
+
+    /**
+     * For a step that several callers' requests share. If a group has lost its majority, it fails with that {@link ClusterException},
+     * for each request's own deadline to judge.
+     */
+    public static RetryDeadline ofSharedStep(Host host, long nanos) {
+        RetryDeadline deadline = new RetryDeadline(host, nanos);
+        deadline.forSharedStep = true;
+        return deadline;
     }
 
     /** How the request reached this server. */
@@ -120,7 +131,8 @@ public final class RetryDeadline {
             if (failure == null) {
                 result.complete(value);
             } else if (!(Futures.cause(failure) instanceof ClusterException cause)
-                    || cause.reason() == ClusterException.Reason.FAILED) {
+                    || cause.reason() == ClusterException.Reason.FAILED
+                    || (forSharedStep && cause.reason() == ClusterException.Reason.NO_MAJORITY)) {
                 result.completeExceptionally(Futures.cause(failure));
             } else if (isOver()
                     || cause.reason() == ClusterException.Reason.DISK_FULL

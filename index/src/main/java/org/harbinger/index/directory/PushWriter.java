@@ -186,8 +186,14 @@ final class PushWriter {
     /** Gives nothing if it fails, and fails those pushes. */
     private CompletableFuture<List<Addressed>> lookUp(List<Pending> pushes) {
         List<String> ids = pushes.stream().map(one -> one.push.getId()).toList();
-        return Futures.attempt(() -> directory.rows(ids, new RetryDeadline(host, TRY_NANOS)))
+        return Futures.attempt(() -> directory.rows(ids, RetryDeadline.ofSharedStep(host, TRY_NANOS)))
                 .handle((rows, failure) -> {
+                    if (failure != null
+                            && Futures.cause(failure) instanceof ClusterException cause
+                            && cause.reason() == ClusterException.Reason.NO_MAJORITY) {
+                        pushes.forEach(one -> one.verdict.completeExceptionally(cause));
+                        return List.of();
+                    }
                     if (failure != null) {
                         pushes.forEach(one -> one.verdict.complete(Optional.empty()));
                         return List.of();
