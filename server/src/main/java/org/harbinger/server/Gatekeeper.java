@@ -204,7 +204,7 @@ final class Gatekeeper implements HttpFront.Guard {
     private ApiKey knownKey(Topology metadata, String secret) {
         ApiKey key = metadata.keyWithHash(Secrets.hash(secret));
         if (key == null) {
-            throw refusedByMetadata(API_KEY, "that key is unknown, or has been revoked");
+            throw refusedToApp(API_KEY, "that key is unknown, or has been revoked");
         }
         return key;
     }
@@ -222,7 +222,11 @@ final class Gatekeeper implements HttpFront.Guard {
                 : List.of();
         if (!standsFor(given, expected) && replaced.stream().noneMatch(hash -> standsFor(given, hash))) {
             String hint = Secrets.looksLikeApiKey(token) ? "; it looks like an API key, which goes in " + API_KEY : "";
-            throw refusedByMetadata("Authorization", "that is not the operator's token" + hint);
+            String message = "that is not the operator's token" + hint;
+            // The operator works on cut-off servers in a recovery, and must learn that they want another token.
+            throw access.isOperatorOnly()
+                    ? refusedByMetadata("Authorization", message)
+                    : refusedToApp("Authorization", message);
         }
     }
 
@@ -251,7 +255,7 @@ final class Gatekeeper implements HttpFront.Guard {
         if (secret == null) {
             double perSecond = metadata.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
-                throw refusedByMetadata(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
+                throw refusedToApp(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
             return new Allowance(ApiKey.ANONYMOUS, anonymous, perSecond);
         }
@@ -263,6 +267,15 @@ final class Gatekeeper implements HttpFront.Guard {
                 key.name(),
                 quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime())),
                 key.queriesPerSecond());
+    }
+
+    /** Clients take a 401 as final, so a server that cannot have heard of a new secret gives none. */
+    private Refusal refusedToApp(String header, String message) {
+        return node.isCutOff()
+                ? new Refusal(
+                        Refusal.Code.UNAVAILABLE,
+                        "this server is cut off from the others, so try another; as far as it knows, " + message)
+                : refusedByMetadata(header, message);
     }
 
     /** A 401, if this server would still give it after a crash and is not just late. */

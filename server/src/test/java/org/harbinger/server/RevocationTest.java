@@ -123,6 +123,31 @@ class RevocationTest {
         assertThat(status).isIn(401, 503); // This machine may stall too.
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "GET, /v1/kinds, X-Api-Key, unheard-of, 503",
+        "POST, /v1/readings, X-Api-Key, unheard-of, 503",
+        "GET, /v1/kinds, Authorization, Bearer unheard-of, 503",
+        "GET, /v1/status, Authorization, Bearer unheard-of, 401"
+    })
+    void shouldSendAnAppElsewhereWithASecretThatACutOffServerDoesNotKnow(
+            String method, String path, String header, String secret, int status) throws IOException {
+        IndexNode cutOff = overriding(IndexNode.class, node, (name, result) -> switch (name) {
+            case "isCutOff" -> true;
+            case "isMetadataStalled" -> false;
+            default -> result;
+        });
+        while (!node.revocations().areSaved()) {
+            node.revocations().awaitSaved().join();
+        }
+        try (ApiServer api = new ApiServer(host, cutOff, standIn, Origins.NONE)) {
+            assertThat(send(listen(api), method, path, "", header, secret)
+                            .join()
+                            .statusCode())
+                    .isEqualTo(status);
+        }
+    }
+
     @Test
     void shouldNotAnswer401ToABulkWriteThatHasSavedRows() throws IOException {
         AtomicBoolean replaced = new AtomicBoolean();
