@@ -38,7 +38,7 @@ The metadata cannot record that state, since it cannot be written then. So a ser
 
 ## Cost and limits
 
-- One more thread for each core, started when needed. A change of members beside a slow disk takes several of its fsyncs.
+- Two more threads, and one more for each core, started when needed. A change of members beside a slow disk takes several of its fsyncs.
 - A group of three whose longest log is on the full disk still waits for it, as it would for a dead server.
 - A voter that takes in less than the group writes (256 kB for each round trip through its disk) still holds up a change of members until the load eases.
 - `status` does not name a disk that is only slow.

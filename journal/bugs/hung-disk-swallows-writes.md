@@ -9,7 +9,7 @@
 Reading for the same mistake found four more places. They are changed too, but have no test of their own:
 
 - The `server` file was written under the lock that the network's threads take to note an address.
-- The log's 10 s did not count its wait for a `sync` thread, all of which other files can block.
+- Other files could block every `sync` thread, so that the log's write never began, and never counted as hung. The log now has threads of its own.
 - Removing a server waited without a deadline for the local copy of the metadata to be saved.
 - Requests for chunks of snapshots could queue without a bound.
 

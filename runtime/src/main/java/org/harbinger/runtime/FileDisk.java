@@ -35,8 +35,11 @@ public final class FileDisk implements Disk, Closeable {
     private static final String CLUSTER_FILE = ".cluster";
     private static final int READ_BUFFER_BYTES = 64 << 10;
 
-    /** More than one, so that the log's sync does not wait behind a snapshot's. */
+    /** More than one, so that a small file's sync does not wait behind a snapshot's. */
     private static final int SYNC_THREADS = 4;
+
+    /** One writes the next block while the other tells those who waited for the last. */
+    private static final int WRITER_THREADS = 2;
 
     /** Closing any descriptor of a file drops the process's lock on it, so a second opener must not get that far. */
     private static final Set<Path> OPEN_FOLDERS = ConcurrentHashMap.newKeySet();
@@ -47,6 +50,8 @@ public final class FileDisk implements Disk, Closeable {
     private final FileChannel lock;
     private final ExecutorService syncs =
             Executors.newFixedThreadPool(SYNC_THREADS, new DefaultThreadFactory("sync", true));
+    private final ExecutorService writers =
+            Executors.newFixedThreadPool(WRITER_THREADS, new DefaultThreadFactory("sync-log", true));
 
     private interface Work {
         void run() throws IOException;
@@ -118,15 +123,16 @@ public final class FileDisk implements Disk, Closeable {
     /** Waits for the syncs under way, then unlocks the folder. */
     @Override
     public void close() throws IOException {
+        writers.close();
         syncs.close();
         lock.close();
         OPEN_FOLDERS.remove(folder);
     }
 
-    /** Runs a task on a sync thread, where its own syncs run in place. A closed disk drops it. */
+    /** Runs a task on a thread that no other file's sync can block. Its own syncs run in place. A closed disk drops it. */
     void execute(Runnable task) {
         try {
-            syncs.execute(() -> ScopedValue.where(MAY_BLOCK, true).run(task));
+            writers.execute(() -> ScopedValue.where(MAY_BLOCK, true).run(task));
         } catch (RejectedExecutionException closed) {
             // The process is ending.
         }

@@ -130,7 +130,7 @@ class BadDiskTest {
             if (full) {
                 throw new IOException("No space left on device");
             }
-            // The log has always had threads of its own.
+            // The log has threads of its own.
             if (frozen && !Thread.currentThread().getName().startsWith("sync")) {
                 blockedThreads.release();
                 thawed.join();
