@@ -158,6 +158,13 @@ final class ImportCommand implements Callable<Integer> {
     @Option(names = "--retrain", description = "Replace the model that a kind's sensors share, if it has one.")
     boolean retrain;
 
+    @Option(
+            names = "--rows",
+            paramLabel = "samples|changes",
+            description = "Whether past readings are samples or a log of changes, if the file leaves that in doubt.")
+    @Nullable
+    String rows;
+
     @Override
     public Integer call() throws IOException {
         checkOptions();
@@ -196,6 +203,7 @@ final class ImportCommand implements Callable<Integer> {
                 history || (zone == null && timeFormat == null && conversions.isEmpty() && !retrain),
                 "--history",
                 "is needed for --zone, --time-format, --convert and --retrain");
+        BadUsage.unless(history || rows == null, "--history", "is needed for --rows");
     }
 
     private SensorImport.Swapped swapped() {
@@ -213,7 +221,7 @@ final class ImportCommand implements Callable<Integer> {
                 new HistoryImport(
                                 registry,
                                 new HistoryImport.Options(
-                                        kind, times, new Units(conversions), decimalMark, retrain, dryRun),
+                                        kind, times, new Units(conversions), decimalMark, rows, retrain, dryRun),
                                 report,
                                 bar)
                         .run(source);

@@ -46,6 +46,7 @@ public final class HistoryImport {
      *
      * @param kind that the file's sensors must be of, if not null
      * @param decimalMark settles values such as 1,234
+     * @param rows "samples" or "changes", or null to tell that from the file
      * @param retrain whether to replace a kind's model. All its sensors share it, and the file may cover only a few.
      */
     public record Options(
@@ -53,10 +54,11 @@ public final class HistoryImport {
             Times times,
             Units units,
             @Nullable Character decimalMark,
+            @Nullable String rows,
             boolean retrain,
             boolean dryRun) {
         public Options(Times times, @Nullable Character decimalMark, boolean retrain, boolean dryRun) {
-            this(null, times, new Units(List.of()), decimalMark, retrain, dryRun);
+            this(null, times, new Units(List.of()), decimalMark, null, retrain, dryRun);
         }
     }
 
@@ -64,9 +66,13 @@ public final class HistoryImport {
     private static final class Sample {
         final List<History> histories = new ArrayList<>();
         final SplittableRandom random = new SplittableRandom(SEED);
-        final Sampling sampling = new Sampling();
+        final Sampling sampling;
         long offered;
         long spanMillis;
+
+        Sample(Sampling sampling) {
+            this.sampling = sampling;
+        }
 
         void offer(History history) {
             long place = random.nextLong(++offered);
@@ -85,6 +91,7 @@ public final class HistoryImport {
     private final Map<Kind, Sample> samples = new LinkedHashMap<>();
     private final List<PushedReading> closures = new ArrayList<>();
     private final Meanings meanings;
+    private final Sampling.@Nullable Rows declaredRows;
     private long rows;
     private long closedRows;
     private long readings;
@@ -96,6 +103,12 @@ public final class HistoryImport {
         this.report = report;
         this.progress = progress;
         this.meanings = new Meanings(options.units(), options.times());
+        this.declaredRows = switch (options.rows()) {
+            case null -> null;
+            case "samples" -> Sampling.Rows.SAMPLES;
+            case "changes" -> Sampling.Rows.CHANGES;
+            default -> throw Refusal.invalid("--rows", "must be samples or changes");
+        };
     }
 
     public void run(Source source) throws IOException {
@@ -193,7 +206,8 @@ public final class HistoryImport {
     private void sample(Series.Usable sensor) {
         sensors++;
         readings += sensor.readings();
-        Sample sample = samples.computeIfAbsent(sensor.kind(), _ -> new Sample());
+        Sample sample =
+                samples.computeIfAbsent(sensor.kind(), kind -> new Sample(new Sampling(kind.family(), declaredRows)));
         sample.sampling.note(sensor.history());
         if (sensor.spanMillis() >= LEAST_TRAINING_SPAN_MILLIS) {
             sample.offer(sensor.history());
@@ -202,6 +216,11 @@ public final class HistoryImport {
     }
 
     private void describeSampling(Kind kind, Sample sample) {
+        Refusal.require(
+                !sample.sampling.isAmbiguous(),
+                "--rows",
+                "is needed: most " + kind.name() + " rows differ from the one before, and their times do not show why."
+                        + " Give --rows changes if each was written when the value changed, or else --rows samples");
         if (sample.sampling.isLog()) {
             report.note("The %s rows are a log of changes, so each value holds until the next row.", kind.name());
         }

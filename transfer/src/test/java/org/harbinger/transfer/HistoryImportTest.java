@@ -57,6 +57,22 @@ class HistoryImportTest {
     }
 
     @Test
+    void statesThatCouldBeSamplesOrChangesSaveNothingUntilTheOperatorSaysWhich() throws IOException {
+        desk.register(Sensor.of("bay", "parking-bay", "g", 1, 2));
+        String flips = IntStream.range(0, 48)
+                .mapToObj(hour -> "bay," + (START_SECONDS + hour * 3600L) + "," + hour % 2 + "\n")
+                .collect(Collectors.joining());
+
+        assertThatThrownBy(() -> desk.loadHistory(HEADER + TWO_DAYS + flips)).hasMessageContaining("--rows changes");
+        assertThat(desk.registry.models).isEmpty();
+
+        desk.historyOptions = new HistoryImport.Options(
+                null, desk.historyOptions.times(), desk.historyOptions.units(), null, "changes", false, false);
+        assertThat(desk.loadHistory(HEADER + flips).summary()).contains("are a log of changes");
+        assertThat(desk.registry.models).containsOnlyKeys("bay");
+    }
+
+    @Test
     void aScrapOfHistoryLeavesWhatTheShardsHaveLearntAndSixWeeksReplaceIt() throws IOException {
         assertThat(desk.loadHistory(HEADER + TWO_DAYS).summary()).contains("Trained no shared model", "--retrain");
         assertThat(desk.registry.models).containsOnlyKeys("a");

@@ -314,7 +314,7 @@ class HistoryMeaningTest {
         String rest = option.substring(verb.length() + 1);
         Times times = new Times(null, verb.equals("zone") ? ZoneId.of(rest) : null, Desk.NOW_MILLIS);
         Units units = new Units(verb.equals("convert") ? List.of(rest) : List.of());
-        desk.historyOptions = new HistoryImport.Options(null, times, units, null, false, false);
+        desk.historyOptions = new HistoryImport.Options(null, times, units, null, null, false, false);
         switch (verb) {
             case "id" -> desk.columns.put(Column.ID, rest);
             case "value" -> desk.columns.put(Column.VALUE, rest);

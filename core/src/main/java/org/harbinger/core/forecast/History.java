@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 
@@ -75,6 +76,23 @@ public final class History {
             seen[rows++] = values[row];
         }
         return new History(Arrays.copyOf(seenMillis, rows), Arrays.copyOf(seen, rows), pollMillis, lastPollMillis);
+    }
+
+    /** These samples with one more for each change, at a random moment since the sample before. */
+    History withGuessedChanges() {
+        SplittableRandom random = new SplittableRandom(Arrays.hashCode(values));
+        long[] moreMillis = new long[2 * values.length];
+        double[] more = new double[2 * values.length];
+        int rows = 0;
+        for (int row = 0; row < values.length; row++) {
+            if (row > 0 && Math.abs(values[row] - values[row - 1]) > 0 && timesMillis[row - 1] + 1 < timesMillis[row]) {
+                moreMillis[rows] = random.nextLong(timesMillis[row - 1] + 1, timesMillis[row]);
+                more[rows++] = values[row];
+            }
+            moreMillis[rows] = timesMillis[row];
+            more[rows++] = values[row];
+        }
+        return ofSamples(Arrays.copyOf(moreMillis, rows), Arrays.copyOf(more, rows));
     }
 
     /** When the samples began to have the value of the last one, gaps aside. There must be a sample. */

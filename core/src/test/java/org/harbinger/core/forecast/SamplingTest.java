@@ -41,7 +41,7 @@ class SamplingTest {
 
     @Test
     void aLoggedValueHoldsUntilTheNextRowAndTheLastIsNoYoungerThanItsRow() {
-        Sampling sampling = new Sampling();
+        Sampling sampling = new Sampling(Kind.PARKING_BAY.family(), null);
         record(Kind.PARKING_BAY, (_, changed) -> changed).forEach(sampling::note);
         History quiet = History.ofSamples(new long[] {START}, new double[] {1});
         History lost = History.ofSamples(new long[] {START, START + HOUR}, new double[] {1, Double.NaN});
@@ -54,7 +54,7 @@ class SamplingTest {
 
     @Test
     void aFewSamplesWithADropoutAreNoLog() {
-        Sampling sampling = new Sampling();
+        Sampling sampling = new Sampling(Kind.AIR_MONITOR.family(), null);
         SplittableRandom random = new SplittableRandom(1);
         long[] timesMillis = LongStream.of(0, 1, 2, 3, 4, 7, 8, 9, 10, 11)
                 .map(quarter -> START + quarter * 15 * MINUTE)
@@ -67,7 +67,7 @@ class SamplingTest {
     }
 
     private static boolean isLog(Kind kind, Recorder recorder) {
-        Sampling sampling = new Sampling();
+        Sampling sampling = new Sampling(kind.family(), null);
         List<History> histories = record(kind, recorder);
         histories.forEach(sampling::note);
         assertThat(histories.stream().filter(rows -> (sampling.interpret(rows) != rows) != sampling.isLog()))

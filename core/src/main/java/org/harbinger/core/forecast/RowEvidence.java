@@ -1,0 +1,179 @@
+package org.harbinger.core.forecast;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * What rows of history show of how they were recorded, as counts that add up over sensors. Samples are taken whatever the value
+ * does, so the sooner one follows another, the likelier it is to repeat it. A log's rows come because the value has changed.
+ * A row is <em>early</em> if it follows the one before within half of its sensor's longer gaps.
+ *
+ * @param changes of all rows, those that differ from the one before
+ * @param earlyChanges the same, of the early rows
+ * @param lateChanges the same, of the other rows of sensors that keep to no period
+ * @param earlyRepeats of the early rows that repeat a value or move by the least step, those that repeat
+ * @param unevenRepeats the same, of all rows of sensors that keep to no period
+ * @param heartbeats of the repeats after an early change, those that come one period after the last repeat
+ * @param excess how many more early rows are changes than would be if gaps and changes had nothing to do with each other
+ * @param excessVariance of that, by chance
+ */
+record RowEvidence(
+        Share changes,
+        Share earlyChanges,
+        Share lateChanges,
+        Share earlyRepeats,
+        Share unevenRepeats,
+        Share heartbeats,
+        double excess,
+        double excessVariance) {
+    static final RowEvidence NONE = of(History.ofSamples(new long[0], new double[0]));
+
+    private static final int ENOUGH_ROWS = 20;
+    /** In standard deviations. Each of thousands of sensors is tested, and few may be misjudged. */
+    private static final double SURE = 4;
+    /** A message that was logged twice comes again within this time. */
+    private static final long ECHO_MILLIS = 30_000;
+
+    /** So many rows of so many. */
+    record Share(long some, long all) {
+        Share plus(Share other) {
+            return new Share(some + other.some, all + other.all);
+        }
+
+        boolean isOver(double share) {
+            return all >= ENOUGH_ROWS && some > share * all;
+        }
+
+        boolean isUnder(double share) {
+            return all >= ENOUGH_ROWS && some < share * all;
+        }
+
+        boolean isSurelyOver(double share) {
+            return some > share * all + SURE * Math.sqrt(share * (1 - share) * all);
+        }
+    }
+
+    /** A row, by how far it is from the one before. */
+    private record Step(long atMillis, long gapMillis, double size) {
+        boolean changed() {
+            return size > 0;
+        }
+    }
+
+    static RowEvidence of(History history) {
+        List<Step> steps = withoutEchoes(stepsOf(history));
+        long longerMillis = gapMillis(steps, 0.9);
+        Predicate<Step> isEarly = step -> 2 * step.gapMillis < longerMillis;
+        List<Step> early = steps.stream().filter(isEarly).toList();
+        long periodMillis = gapMillis(steps, 0.5);
+        boolean isEven = 2 * share(steps, step -> isNear(step.gapMillis, periodMillis)).some > steps.size();
+        List<Step> uneven = isEven ? List.of() : steps;
+        double least = steps.stream()
+                .filter(Step::changed)
+                .mapToDouble(Step::size)
+                .min()
+                .orElse(0);
+        Share changes = share(steps, Step::changed);
+        Share earlyChanges = share(early, Step::changed);
+        double usual = (double) changes.some / Math.max(1, changes.all);
+        return new RowEvidence(
+                changes,
+                earlyChanges,
+                share(uneven.stream().filter(isEarly.negate()).toList(), Step::changed),
+                repeats(early, least),
+                repeats(uneven, least),
+                heartbeats(uneven, isEarly),
+                earlyChanges.some - usual * early.size(),
+                usual * (1 - usual) * early.size() * (steps.size() - early.size()) / Math.max(1, steps.size() - 1));
+    }
+
+    RowEvidence plus(RowEvidence other) {
+        return new RowEvidence(
+                changes.plus(other.changes),
+                earlyChanges.plus(other.earlyChanges),
+                lateChanges.plus(other.lateChanges),
+                earlyRepeats.plus(other.earlyRepeats),
+                unevenRepeats.plus(other.unevenRepeats),
+                heartbeats.plus(other.heartbeats),
+                excess + other.excess,
+                excessVariance + other.excessVariance);
+    }
+
+    /** Samples repeat a value about as often as they move by the least step, and their repeats keep no time of their own. */
+    boolean showsLog() {
+        return excess > SURE * Math.sqrt(excessVariance) + 1
+                || earlyRepeats.isUnder(0.1)
+                || unevenRepeats.isUnder(0.1)
+                || heartbeats.isOver(0.7);
+    }
+
+    /** Whether the early rows repeat a value more often than the others, or there are many rows and none is an early change. */
+    boolean showsSamples() {
+        return excess < -SURE * Math.sqrt(excessVariance) - 1
+                || (earlyChanges.some == 0 && changes.some >= ENOUGH_ROWS && changes.isUnder(0.5));
+    }
+
+    private static List<Step> stepsOf(History history) {
+        List<Step> steps = new ArrayList<>();
+        for (int row = 1; row < history.rows(); row++) {
+            double size = Math.abs(history.value(row) - history.value(row - 1));
+            if (!Double.isNaN(size)) {
+                steps.add(
+                        new Step(history.timeMillis(row), history.timeMillis(row) - history.timeMillis(row - 1), size));
+            }
+        }
+        return steps;
+    }
+
+    private static List<Step> withoutEchoes(List<Step> steps) {
+        long echoMillis = Math.min(ECHO_MILLIS, gapMillis(steps, 0.9) / 50);
+        return steps.stream().filter(step -> step.gapMillis > echoMillis).toList();
+    }
+
+    /** Values that are not rounded have no least step to speak of, and then this counts nothing. */
+    private static Share repeats(List<Step> steps, double least) {
+        Share repeats =
+                share(steps.stream().filter(step -> step.size <= 1.5 * least).toList(), step -> !step.changed());
+        // One step is the least whatever the rows are, so it shows nothing.
+        long small = Math.max(repeats.some, repeats.all - 1);
+        return 10 * small > steps.size() ? new Share(repeats.some, small) : new Share(0, 0);
+    }
+
+    private static Share heartbeats(List<Step> steps, Predicate<Step> isEarly) {
+        List<Step> beats = new ArrayList<>();
+        long lastMillis = History.NONE;
+        double moved = 0;
+        for (Step step : steps) {
+            if (step.changed()) {
+                moved += isEarly.test(step) ? step.size : 0;
+                continue;
+            }
+            if (lastMillis != History.NONE) {
+                beats.add(new Step(step.atMillis, step.atMillis - lastMillis, moved));
+            }
+            lastMillis = step.atMillis;
+            moved = 0;
+        }
+        long periodMillis = gapMillis(beats, 0.5);
+        return share(beats.stream().filter(Step::changed).toList(), beat -> isNear(beat.gapMillis, periodMillis));
+    }
+
+    private static boolean isNear(long gapMillis, long periodMillis) {
+        return Math.abs(gapMillis - periodMillis) <= periodMillis / 20;
+    }
+
+    /** The gap that this share of them is no longer than. */
+    private static long gapMillis(List<Step> steps, double share) {
+        return steps.stream()
+                .mapToLong(Step::gapMillis)
+                .sorted()
+                .skip((long) (share * steps.size()))
+                .findFirst()
+                .orElse(0);
+    }
+
+    private static Share share(List<Step> steps, Predicate<Step> counts) {
+        return new Share(steps.stream().filter(counts).count(), steps.size());
+    }
+}

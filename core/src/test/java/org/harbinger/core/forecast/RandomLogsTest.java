@@ -1,0 +1,130 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.core.forecast.Town.DAY;
+import static org.harbinger.core.forecast.Town.MINUTE;
+import static org.harbinger.core.forecast.Town.START;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.harbinger.api.Family;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Random fleets of states and counts, whose stays may be of any length or much alike, recorded in the usual ways. */
+@Tag("fast")
+class RandomLogsTest {
+    enum Recording {
+        CHANGES,
+        CHANGES_AND_A_CLOCK,
+        CHANGES_AND_A_BEAT_AFTER_SILENCE,
+        CHANGES_SENT_AGAIN,
+        POLLS,
+        POLLS_WITH_LOSSES,
+        RANDOM_SAMPLES;
+
+        boolean isLog() {
+            return compareTo(POLLS) < 0;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theRowsAreReadAsTheyWereRecorded(Recording recording) {
+        assertThat(IntStream.range(0, 40).filter(seed -> misread(seed, recording) > 0.1))
+                .isEmpty();
+    }
+
+    @Test
+    void samplesOfACycleThatMostlyDifferDoNotTeachThatItFlipsAtOnce() {
+        SplittableRandom random = new SplittableRandom(1);
+        LongSupplier stays = () -> random.nextLong(25 * MINUTE, 35 * MINUTE);
+        List<History> fleet = Stream.generate(
+                        () -> record(changes(Family.TWO_STATE, stays, random), Recording.POLLS, 30 * MINUTE, 0, random))
+                .limit(30)
+                .toList();
+        Sampling sampling = new Sampling(Family.TWO_STATE, Sampling.Rows.SAMPLES);
+        fleet.forEach(sampling::note);
+        List<History> read = fleet.stream().map(sampling::interpret).toList();
+        Fitter fitter = Fitter.train(Kind.PARKING_BAY, read, Fitter.Effort.QUICK, 1);
+        Forecaster forecaster = new Town(Kind.PARKING_BAY, 1).forecaster;
+        forecaster.uploadKindModel(fitter.kindModel());
+        forecaster.uploadModel(0, fitter.fitSensor(read.getFirst()));
+
+        Range same = new Range(forecaster.lastValue(0), forecaster.lastValue(0));
+        assertThat(forecaster.probability(0, same, forecaster.lastReadMillis(0) + 3 * MINUTE))
+                .isGreaterThan(0.5f);
+    }
+
+    /** The share of a fleet's sensors whose rows are taken for what they are not, or refused. */
+    static double misread(int seed, Recording recording) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Family family = random.nextInt(3) == 0 ? Family.COUNT : Family.TWO_STATE;
+        long usualStay = MINUTE * random.nextInt(10, 180);
+        double scatter = random.nextDouble(0.15, 1.3);
+        LongSupplier stays = () -> 1000 + (long) (usualStay * Math.exp(scatter * random.nextGaussian()));
+        long period = (long) (usualStay * Math.exp(random.nextDouble(-2.5, recording.isLog() ? 2 : -1)));
+        double share = random.nextDouble();
+        List<History> fleet = Stream.generate(
+                        () -> record(changes(family, stays, random), recording, period, share, random))
+                .limit(30)
+                .toList();
+        Sampling sampling = new Sampling(family, null);
+        fleet.forEach(sampling::note);
+        return sampling.isAmbiguous()
+                ? 1
+                : fleet.stream()
+                                .filter(rows -> sampling.interpret(rows).equals(rows) == recording.isLog())
+                                .count()
+                        / 30.0;
+    }
+
+    private static NavigableMap<Long, Integer> changes(Family family, LongSupplier stays, SplittableRandom random) {
+        NavigableMap<Long, Integer> changes = new TreeMap<>();
+        int value = random.nextInt(2);
+        for (long at = START; at < START + 3 * DAY; at += stays.getAsLong()) {
+            changes.put(at, value);
+            value += value == 0 || (family == Family.COUNT && random.nextBoolean()) ? 1 : -1;
+        }
+        return changes;
+    }
+
+    private static History record(
+            NavigableMap<Long, Integer> changes,
+            Recording recording,
+            long period,
+            double share,
+            SplittableRandom random) {
+        TreeSet<Long> times = new TreeSet<>(recording.isLog() ? changes.keySet() : List.of());
+        for (long at = START + random.nextLong(period); at < changes.lastKey(); ) {
+            times.add(at);
+            long change = Objects.requireNonNull(changes.higherKey(at));
+            at = switch (recording) {
+                case CHANGES -> change;
+                case CHANGES_AND_A_CLOCK, POLLS -> at + period + random.nextLong(1000);
+                case CHANGES_AND_A_BEAT_AFTER_SILENCE -> Math.min(change, at + period);
+                case CHANGES_SENT_AGAIN ->
+                    random.nextDouble() < 0.7 * share ? at + random.nextLong(1000, 9000) : change;
+                case POLLS_WITH_LOSSES -> at + period * (random.nextDouble() < 0.15 * share ? 3 : 1);
+                case RANDOM_SAMPLES -> at + 1 + (long) (period * random.nextExponential());
+            };
+        }
+        return History.ofSamples(
+                times.stream().mapToLong(at -> at).toArray(),
+                times.stream()
+                        .mapToDouble(at ->
+                                Objects.requireNonNull(changes.floorEntry(at)).getValue())
+                        .toArray());
+    }
+}
