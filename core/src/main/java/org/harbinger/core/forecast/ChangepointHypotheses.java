@@ -29,6 +29,9 @@ final class ChangepointHypotheses {
     /** A hypothesis is young until its last turn is this old. Young ones have places of their own, to prove themselves in. */
     static final long YOUNG_MILLIS = 120_000;
 
+    /** A reading that is later than this says too little of the present to take the place of what has been read since. */
+    private static final long PROMPT_MILLIS = 2 * YOUNG_MILLIS;
+
     private static final int MOST_YOUNG = 6;
     private static final int MOST_OLD = 2;
     private static final float LEAST_WEIGHT = 1e-6f;
@@ -75,7 +78,13 @@ final class ChangepointHypotheses {
         return readMillis;
     }
 
-    void learn(ShiftResponse sensor, double value, LearningRules rules) {
+    /** The date of the newest thing that it has read or heard. */
+    long newestMillis() {
+        return news == null ? readMillis : Math.max(readMillis, newsMillis);
+    }
+
+    /** The reading weighs the hypotheses as of its own date. They age by {@code presentMillis}, which is later if it came late. */
+    void learn(ShiftResponse sensor, double value, long presentMillis, LearningRules rules) {
         long nowMillis = sensor.atMillis;
         long gapMillis = Math.clamp(nowMillis - readMillis, 200, Profile.STEP_MILLIS);
         long startMillis = nowMillis - gapMillis / 2;
@@ -96,6 +105,12 @@ final class ChangepointHypotheses {
         if (smoothed != null && sensor instanceof LevelShiftResponse) {
             beam.add(rules.keepsMoves() ? smoothed.heldTo(best, nowMillis) : smoothed);
         }
+        ChangepointHypothesis plainer = rules.questionsUnseenTurns() && nowMillis >= presentMillis - PROMPT_MILLIS
+                ? sensor.plainer(before, value, before.weight * SMOOTH_CHANCE * Math.min(1, seconds / 10))
+                : null;
+        if (plainer != null) {
+            beam.add(plainer);
+        }
         if (news != null && hasMade(best, news) && best.weight > 0.5f) {
             news = null;
         }
@@ -104,8 +119,8 @@ final class ChangepointHypotheses {
         }
         for (ChangepointHypothesis hypothesis : beam) {
             hypothesis.weight *= sensor.teach(hypothesis, value, rules)
-                    * (hypothesis.isSlight(nowMillis, sensor.leastMove()) ? SLIGHT_KEPT : 1);
-            hypothesis.simplify(nowMillis, sensor.leastMove());
+                    * (hypothesis.isSlight(presentMillis, sensor.leastMove()) ? SLIGHT_KEPT : 1);
+            hypothesis.simplify(presentMillis, sensor.leastMove());
         }
         // Where one reading says little, a turn may have slipped past the last several.
         unwatchedSeconds = unwatchedSeconds * (1 - sensor.clarity()) + seconds;
@@ -127,8 +142,8 @@ final class ChangepointHypotheses {
                 }
             }
         });
-        readMillis = Math.max(nowMillis, Math.min(readMillis, nowMillis + Profile.STEP_MILLIS));
-        settle(nowMillis);
+        readMillis = Math.max(nowMillis, Math.min(readMillis, presentMillis + Profile.STEP_MILLIS));
+        settle(presentMillis);
     }
 
     /** The longer a move has lasted, the longer it is likely to. */

@@ -122,6 +122,43 @@ final class ChangepointHypothesis {
         return part(0, first).then(Move.slope(startMillis, pace, pace / 3), newWeight);
     }
 
+    /** This hypothesis up to a moment, and from then on one steady pace, which may be zero. */
+    ChangepointHypothesis steadyFrom(long millis, float pace, float doubt, float newWeight) {
+        int begun = 0;
+        while (begun < moves.length && moves[begun].startMillis() < millis) {
+            begun++;
+        }
+        ChangepointHypothesis until = part(0, begun);
+        if (begun > 0 && !until.last().isStep()) {
+            // It is opened again, so that what comes next ends it.
+            until.moves[begun - 1] = until.last().startingAt(until.last().startMillis());
+        }
+        Move rest = pace == 0 ? Move.step(millis, 0, 0) : Move.slope(millis, pace, doubt);
+        ChangepointHypothesis steady = until.then(rest, newWeight);
+        steady.confirmations = confirmations;
+        return steady;
+    }
+
+    /** Whether any of its slopes was under way after a moment. */
+    boolean slopesAfter(long millis) {
+        for (Move move : moves) {
+            if (!move.isStep() && move.lastMillis() > millis) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** At how many moments after this one it has turned. */
+    int turnsSince(long millis) {
+        int turns = 0;
+        for (Move move : moves) {
+            turns += move.startMillis() > millis ? 1 : 0;
+            millis = Math.max(millis, move.startMillis());
+        }
+        return turns;
+    }
+
     /** Whether it has gone further since its last turn than another hypothesis has, and the same way. */
     boolean goesFurtherThan(ChangepointHypothesis other, long nowMillis) {
         return distance(turnMillis() - 1, nowMillis) / other.distance(turnMillis() - 1, nowMillis) > 1;

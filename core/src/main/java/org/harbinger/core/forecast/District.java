@@ -1,6 +1,5 @@
 package org.harbinger.core.forecast;
 
-import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -32,13 +31,17 @@ final class District implements Districts.Area {
     /** When another shard last told of a move nearby. See {@link Alerts}. */
     volatile long alertedMillis = Track.NEVER;
 
+    private Outlook.Terms terms = new Outlook.Terms(Track.NEVER, 0, 1);
+
     /** A district of some of this one's sensors, which starts from what this one knows. */
     District part(List<float[]> points) {
         ByteBuffer copy = ByteBuffer.allocate(bytes());
         write(copy);
         writeEvidence(copy);
+        writeOutlook(copy);
         District part = read(copy.flip());
         part.readEvidence(copy);
+        part.readOutlook(copy);
         part.alertedMillis = alertedMillis;
         // Whole metres add up alike in any order.
         long[] sums = new long[centre.length];
@@ -85,23 +88,17 @@ final class District implements Districts.Area {
         return Maths.sqrt(sum);
     }
 
-    void adopt(ChangepointHypothesis hypothesis) {
-        hypotheses.adopt(hypothesis);
-        publishSettled();
-    }
-
-    void rescale(FloatUnaryOperator newDistance, long nowMillis) {
-        hypotheses.rescale(newDistance, nowMillis);
-        publishSettled();
-    }
-
-    /** Until its next reading, it is taken to have no doubt that one would settle. */
-    private void publishSettled() {
-        outlook = Outlook.of(hypotheses, hypotheses.readMillis(), Maths.HUGE, 1);
+    /** Lets forecasts see the hypotheses as they are now. */
+    void publish(Outlook.Terms on) {
+        terms = on;
+        outlook = on.nowMillis() == Track.NEVER
+                ? Outlook.CALM
+                : Outlook.of(hypotheses, on.nowMillis(), on.noise(), on.clarity());
     }
 
     int bytes() {
-        return Integer.BYTES + 4 * Float.BYTES + 2 * ResidualFilter.BYTES + hypotheses.bytes() + evidenceBytes();
+        int fixed = Integer.BYTES + 6 * Float.BYTES + 2 * ResidualFilter.BYTES + Outlook.Terms.BYTES;
+        return fixed + hypotheses.bytes() + evidenceBytes();
     }
 
     int evidenceBytes() {
@@ -124,6 +121,18 @@ final class District implements Districts.Area {
         observed.read(in);
     }
 
+    /** What a copy needs in order to give the same forecasts before its first reading. */
+    void writeOutlook(ByteBuffer out) {
+        out.putLong(terms.nowMillis()).putFloat(terms.noise()).putFloat(terms.clarity());
+        out.putFloat(hedge.nearness()).putFloat(hedge.distance());
+    }
+
+    void readOutlook(ByteBuffer in) {
+        publish(new Outlook.Terms(in.getLong(), in.getFloat(), in.getFloat()));
+        hedge = new Hedge(in.getFloat(), in.getFloat());
+    }
+
+    /** It has no outlook until {@link #readOutlook} or {@link #publish}. */
     static District read(ByteBuffer in) {
         District district = new District();
         district.drawnSensors = in.getInt();
@@ -133,7 +142,6 @@ final class District implements Districts.Area {
         district.drift.read(in);
         district.spread.read(in);
         district.hypotheses.read(in);
-        district.publishSettled();
         return district;
     }
 }

@@ -15,9 +15,9 @@ enum Envelope {
     CORRECTED_KIND_MODEL('C', 1, 1, "kind model"),
     /**
      * Version 3 had one liveliness and a watch for storms in place of what neighbours share. Version 4 ended before the
-     * onset and the evidence that districts keep besides their hypotheses.
+     * onset and the evidence that districts keep besides their hypotheses. Version 5 ended before the terms of their outlooks.
      */
-    SHARED_STATE('F', 3, 5, "forecast state");
+    SHARED_STATE('F', 3, 6, "forecast state");
 
     static final int HEADER_BYTES = 3;
 
@@ -38,8 +38,13 @@ enum Envelope {
 
     /** A buffer that is ready for up to {@code contentBytes}, and then for {@link #seal}. */
     ByteBuffer begin(Family family, int contentBytes) {
+        return begin(version, family, contentBytes);
+    }
+
+    /** The same, for a version that an earlier release can read. */
+    ByteBuffer begin(int written, Family family, int contentBytes) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + contentBytes + Integer.BYTES);
-        return out.put(letter).put(version).put(familyCode(family));
+        return out.put(letter).put((byte) written).put(familyCode(family));
     }
 
     static byte[] seal(ByteBuffer out) {

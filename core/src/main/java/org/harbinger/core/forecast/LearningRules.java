@@ -8,6 +8,8 @@ public enum LearningRules {
     FORGETFUL,
     /** Only a district's own hypotheses hold its moves, and an early reading is learnt as if values jumped. */
     UNGUARDED,
+    /** A reading's date is taken for the present, and moves that cancel out between a sensor's readings are never questioned. */
+    CREDULOUS,
     CURRENT;
 
     boolean keepsMoves() {
@@ -15,15 +17,29 @@ public enum LearningRules {
     }
 
     boolean learnsOnset() {
-        return this == CURRENT;
+        return compareTo(CREDULOUS) >= 0;
     }
 
     boolean doubtsToldSlopes() {
+        return compareTo(CREDULOUS) >= 0;
+    }
+
+    /** Whether a reading from before its district's newest is a late one, and no sign of a clock that was set back. */
+    boolean expectsLateReadings() {
+        return this == CURRENT;
+    }
+
+    /** Whether a hypothesis must beat a plainer account of the time between a sensor's readings. */
+    boolean questionsUnseenTurns() {
+        return this == CURRENT;
+    }
+
+    boolean storesOutlooks() {
         return this == CURRENT;
     }
 
     /** Whether readings teach anything of moves besides their own district's hypotheses. */
     boolean guardsMoves() {
-        return this == CURRENT;
+        return compareTo(CREDULOUS) >= 0;
     }
 }

@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import org.harbinger.api.Family;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A count or a continuous value. It either stands by or follows, and then goes the district's distance times a gain of
@@ -28,6 +29,9 @@ final class LevelShiftResponse extends ShiftResponse {
      * share of the largest. Its jitter would otherwise put that move off to the future, or back before others' last readings.
      */
     private static final float LEAST_TIMING_SHARE = 0.3f;
+
+    /** How far a district's pace may be from that of one of its sensors, as a share of it. */
+    private static final float STEADY_PACE_DOUBT = 0.2f;
 
     private final Scale scale;
 
@@ -337,6 +341,31 @@ final class LevelShiftResponse extends ShiftResponse {
         }
         float pace = hypothesis.pace(nowMillis) + size / seconds;
         out.add(hypothesis, Move.slope(slopeMillis, pace, size / seconds / 1.5f), likelihood);
+    }
+
+    /**
+     * A reading shows how far its sensor has gone since the last, and not by what path. Where all are read once a period, turns that
+     * cancel out over a period therefore fit every reading. A false one is then made good by another as it leaves that span, and so on
+     * for ever. The plain account needs no such turns, so it soon wins where they are false.
+     */
+    @Override
+    @Nullable
+    ChangepointHypothesis plainer(ChangepointHypothesis hypothesis, double value, float weight) {
+        if (hypothesis.isCalm() || ageMillis < ChangepointHypotheses.YOUNG_MILLIS / 2) {
+            return null;
+        }
+        place(hypothesis);
+        follow(hypothesis);
+        float gone = scale.between(track.value, value) - ownChange;
+        boolean stayed = gone * gone < 9 * ownSpread * ownSpread;
+        int turns = hypothesis.turnsSince(fromMillis);
+        // For a whole period a step fits the same readings as a slope would, so steps give way only to rest.
+        boolean doubtful = hypothesis.slopesAfter(fromMillis) ? turns > 0 : stayed && turns > 1;
+        if (!doubtful || follows < 0.5f) {
+            return null;
+        }
+        float pace = stayed ? 0 : 1000 * gone / Math.max(gain, 0.5f) / ageMillis;
+        return hypothesis.steadyFrom(fromMillis + 1, pace, STEADY_PACE_DOUBT * pace, weight);
     }
 
     /** The first readings on a slope look like a step, until a sensor goes further. */

@@ -85,19 +85,29 @@ final class Neighbours {
         return spread.at(nowMillis, SPREAD_FADE_MILLIS) + sum / Math.max(1, sensors);
     }
 
+    /**
+     * The time by which a sensor's district ages what it knows, as it learns a reading. That is the date of its newest evidence, unless
+     * that is far ahead of the time when the reading was heard: a clock has then been set back.
+     */
+    long presentMillis(int slot, long takenMillis, long heardMillis) {
+        long newestMillis = districts.of(slot).hypotheses.newestMillis();
+        return newestMillis - Profile.STEP_MILLIS > heardMillis ? takenMillis : Math.max(takenMillis, newestMillis);
+    }
+
     /** Learns sudden moves from a reading, and returns the likeliest hypothesis of the sensor's district. */
-    ChangepointHypothesis learnMoves(int slot, ShiftResponse sensor, double value, LearningRules rules) {
+    ChangepointHypothesis learnMoves(
+            int slot, ShiftResponse sensor, double value, long presentMillis, LearningRules rules) {
         District district = districts.of(slot);
         if (rules.guardsMoves() && kind.family() != Family.TWO_STATE) {
             sensor.teachSize(district.hypotheses.best(), value);
-            if (district.observed.learn(sensor.track, value, sensor.atMillis, scale)) {
+            if (district.observed.learn(sensor.track, value, sensor.atMillis, presentMillis, scale)) {
                 changed.add(district);
             }
         }
-        district.hypotheses.learn(sensor, value, rules);
+        district.hypotheses.learn(sensor, value, presentMillis, rules);
         float share = sensor.shareMoved(district.hypotheses.best());
-        Move news = share > 0.5f ? district.hypotheses.takeNews(sensor.atMillis, rules) : null;
-        publish(district, sensor);
+        Move news = share > 0.5f ? district.hypotheses.takeNews(presentMillis, rules) : null;
+        publish(district, sensor, presentMillis);
         if (news != null && news.size() != 0) {
             alerts.noteConfirmed(district);
         }
@@ -105,15 +115,19 @@ final class Neighbours {
             float chance = NEWS_CHANCE * share * share;
             for (District other : districts.all()) {
                 float reaches = chance * closeness(district, other);
+                long thereMillis = rules.expectsLateReadings()
+                        ? Math.max(presentMillis, other.hypotheses.newestMillis())
+                        : presentMillis;
                 if (other != district
+                        && thereMillis - presentMillis < Profile.STEP_MILLIS
                         && reaches > LEAST_NEWS_CHANCE
-                        && other.hypotheses.hear(news, reaches, sensor.atMillis)) {
-                    publish(other, sensor);
+                        && other.hypotheses.hear(news, reaches, thereMillis)) {
+                    publish(other, sensor, thereMillis);
                 }
             }
         }
-        if (Math.abs(sensor.atMillis - hedgedMillis) >= HEDGE_MILLIS) {
-            hedge(sensor.atMillis);
+        if (Math.abs(presentMillis - hedgedMillis) >= HEDGE_MILLIS) {
+            hedge(presentMillis);
         }
         return district.hypotheses.best();
     }
@@ -146,13 +160,24 @@ final class Neighbours {
         return one == other ? 1 : 1 / (1 + apart * apart);
     }
 
-    private void publish(District district, ShiftResponse sensor) {
-        long nowMillis = sensor.atMillis;
+    private void publish(District district, ShiftResponse sensor, long nowMillis) {
         boolean wasChanging = district.outlook.isChanging(nowMillis);
-        district.outlook = Outlook.of(district.hypotheses, nowMillis, sensor.noise(), sensor.clarity());
+        district.publish(new Outlook.Terms(nowMillis, sensor.noise(), sensor.clarity()));
         if (!wasChanging && district.outlook.isChanging(nowMillis)) {
             changed.add(district);
         }
+    }
+
+    /** Makes every outlook and hedge anew from the hypotheses, on the terms of a usual sensor. For when no reading is in hand. */
+    void publishAll() {
+        ShiftResponse usual = ShiftResponse.of(new SensorModel(kind), new Curve(kind), scale);
+        long newestMillis = 0;
+        for (District district : districts.all()) {
+            long nowMillis = district.hypotheses.newestMillis() == 0 ? Track.NEVER : district.hypotheses.newestMillis();
+            district.publish(new Outlook.Terms(nowMillis, usual.noise(), usual.clarity()));
+            newestMillis = Math.max(newestMillis, district.hypotheses.newestMillis());
+        }
+        hedge(newestMillis);
     }
 
     /** Call after each reading, holding no lock. */
@@ -162,16 +187,16 @@ final class Neighbours {
     }
 
     /** Learns from a reading that no sudden move explains, given the slopes of its log loss in the tilted curve. */
-    void learnResiduals(int slot, Curve curve, double last, float[] slopes, long nowMillis) {
+    void learnResiduals(int slot, Curve curve, double last, float[] slopes, long nowMillis, long heardMillis) {
         District district = districts.of(slot);
         float driftSlope = curve.driftSlope(last, slopes);
         float spreadSlope = curve.spreadSlope(slopes);
         driftVariance = refined(driftVariance, driftSlope * district.drift.at(nowMillis, DRIFT_FADE_MILLIS));
         spreadVariance = refined(spreadVariance, spreadSlope * district.spread.at(nowMillis, SPREAD_FADE_MILLIS));
-        district.drift.learn(driftSlope, nowMillis, DRIFT_FADE_MILLIS, driftVariance);
-        district.spread.learn(spreadSlope, nowMillis, SPREAD_FADE_MILLIS, spreadVariance);
-        drift.learn(driftSlope, nowMillis, DRIFT_FADE_MILLIS, SHARD_DRIFT_VARIANCE);
-        spread.learn(spreadSlope, nowMillis, SPREAD_FADE_MILLIS, SHARD_SPREAD_VARIANCE);
+        district.drift.learn(driftSlope, nowMillis, heardMillis, DRIFT_FADE_MILLIS, driftVariance);
+        district.spread.learn(spreadSlope, nowMillis, heardMillis, SPREAD_FADE_MILLIS, spreadVariance);
+        drift.learn(driftSlope, nowMillis, heardMillis, DRIFT_FADE_MILLIS, SHARD_DRIFT_VARIANCE);
+        spread.learn(spreadSlope, nowMillis, heardMillis, SPREAD_FADE_MILLIS, SHARD_SPREAD_VARIANCE);
     }
 
     /** If that changes the scale, each district's moves are measured again on the new one. */
@@ -182,9 +207,11 @@ final class Neighbours {
             districts.all().forEach(district -> district.outlook = Outlook.CALM);
             for (District district : districts.all()) {
                 double calm = calmValue(district, old, rows);
-                district.rescale(distance -> scale.between(calm, calm + old.changeOf(calm, distance)), nowMillis);
+                district.hypotheses.rescale(
+                        distance -> scale.between(calm, calm + old.changeOf(calm, distance)), nowMillis);
                 changed.add(district);
             }
+            publishAll();
         }
     }
 
@@ -219,7 +246,12 @@ final class Neighbours {
     }
 
     int bytes() {
-        return Scale.BYTES + SizeEffect.BYTES + 2 * ResidualFilter.BYTES + 2 * Float.BYTES + districts.bytes();
+        return Scale.BYTES
+                + SizeEffect.BYTES
+                + 2 * ResidualFilter.BYTES
+                + 2 * Float.BYTES
+                + Long.BYTES
+                + districts.bytes();
     }
 
     void write(ByteBuffer out) {
@@ -242,6 +274,16 @@ final class Neighbours {
     void writeEvidence(ByteBuffer out) {
         scale.sizeEffect.write(out);
         districts.all().forEach(district -> district.writeEvidence(out));
+    }
+
+    void writeOutlooks(ByteBuffer out) {
+        out.putLong(hedgedMillis);
+        districts.all().forEach(district -> district.writeOutlook(out));
+    }
+
+    void readOutlooks(ByteBuffer in) {
+        hedgedMillis = in.getLong();
+        districts.all().forEach(district -> district.readOutlook(in));
     }
 
     void readEvidence(ByteBuffer in) {

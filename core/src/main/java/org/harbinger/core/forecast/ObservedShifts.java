@@ -34,12 +34,15 @@ final class ObservedShifts {
     private int refutations;
 
     /** Takes a sensor's reading before its track does. Returns whether that changed the shifts. */
-    boolean learn(Track track, double value, long nowMillis, Scale scale) {
+    boolean learn(Track track, double value, long atMillis, long presentMillis, Scale scale) {
         List<Change> before = shifts;
-        if (!before.isEmpty() && before.stream().noneMatch(shift -> isRemembered(shift, nowMillis))) {
+        if (!before.isEmpty() && before.stream().noneMatch(shift -> isRemembered(shift, presentMillis))) {
             shifts = List.of();
         }
-        Change change = new Change(nowMillis, track.value, value);
+        if (atMillis < presentMillis && hasSeenChangeAfter(atMillis)) {
+            return !shifts.equals(before);
+        }
+        Change change = new Change(atMillis, track.value, value);
         float expected = since(track.lastMillis, scale);
         if (expected == 0) {
             extendRun(change, track.lastMillis, scale);
@@ -51,6 +54,11 @@ final class ObservedShifts {
             }
         }
         return !shifts.equals(before);
+    }
+
+    /** A reading from before a change can neither bear it out nor speak against it. */
+    private boolean hasSeenChangeAfter(long millis) {
+        return Stream.concat(shifts.stream(), run.stream().limit(1)).anyMatch(change -> change.millis > millis);
     }
 
     /** Shifts are forgotten together, since one that undoes another would be wrong alone. */

@@ -44,9 +44,16 @@ record Outlook(
     private static final float MOST_TEST_SECONDS = 5;
 
     /**
+     * All that an outlook is made from besides the hypotheses.
+     *
      * @param noise the variance of what one reading says of a distance
      * @param clarity how far one reading goes toward telling a move from none
      */
+    record Terms(long nowMillis, float noise, float clarity) {
+        static final int BYTES = Long.BYTES + 2 * Float.BYTES;
+    }
+
+    /** See {@link Terms}. */
     static Outlook of(ChangepointHypotheses belief, long nowMillis, float noise, float clarity) {
         List<ChangepointHypothesis> all = belief.all();
         long fromMillis = nowMillis - RECENT_MILLIS;

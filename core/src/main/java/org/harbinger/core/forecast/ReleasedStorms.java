@@ -176,7 +176,7 @@ final class ReleasedStorms {
                         LearningRules.RELEASED);
                 hypothesis.confirm(followed);
             }
-            district.adopt(hypothesis);
+            district.hypotheses.adopt(hypothesis);
         }
     }
 

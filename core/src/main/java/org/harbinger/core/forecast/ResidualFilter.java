@@ -24,7 +24,16 @@ final class ResidualFilter {
     }
 
     /** Takes the slope of a reading's log loss in this level, which varies by {@code usualVariance} over the days. */
-    void learn(float slope, long nowMillis, float fadeMillis, float usualVariance) {
+    void learn(float slope, long takenMillis, long heardMillis, float fadeMillis, float usualVariance) {
+        if (takenMillis < learntMillis && learntMillis <= heardMillis) {
+            // What fades is the late reading's say, and not what has been learnt since.
+            learn(slope * kept(takenMillis, fadeMillis), learntMillis, fadeMillis, usualVariance);
+        } else {
+            learn(slope, takenMillis, fadeMillis, usualVariance);
+        }
+    }
+
+    private void learn(float slope, long nowMillis, float fadeMillis, float usualVariance) {
         float kept = kept(nowMillis, fadeMillis);
         variance = Math.min(usualVariance, usualVariance + kept * kept * (variance - usualVariance));
         level = Maths.limit(level * kept - variance * slope / (1 + variance * slope * slope), 4);

@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import java.util.List;
 import org.harbinger.api.Family;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one sensor would follow a {@link ChangepointHypothesis} of its district, from its last reading on. For one thread at a time, and
@@ -183,6 +184,12 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** Offers the moves that would explain a reading which the hypothesis does not, had they begun at that time. */
     abstract void suggest(
             ChangepointHypothesis hypothesis, double value, long startMillis, LearningRules rules, Suggestions out);
+
+    /** A hypothesis that explains a reading without the turns that this one has made since the sensor's last, or null. */
+    @Nullable
+    ChangepointHypothesis plainer(ChangepointHypothesis hypothesis, double value, float weight) {
+        return null;
+    }
 
     /** Takes hypotheses that would explain a reading. */
     interface Suggestions {

@@ -40,12 +40,15 @@ class FillingTest {
     /** The checksum is of what the second release made of these readings. */
     @Test
     void anEarlierReleasesReadingsLeadToTheStateThatItsReplicasHold() {
+        forecaster.learnBy(LearningRules.CREDULOUS);
         fill(30, (slot, value, millis) -> forecaster.learn(slot, value, millis, LearningRules.RELEASED));
 
         CRC32 state = new CRC32();
         byte[] shared = forecaster.exportShared();
         // That release wrote version 4, to which version 5 appends what these readings must have left as new.
-        byte[] appended = appendedTo(new Forecaster(Kind.BIKE_DOCK, table).exportShared());
+        Forecaster untaught = new Forecaster(Kind.BIKE_DOCK, table);
+        untaught.learnBy(LearningRules.CREDULOUS);
+        byte[] appended = appendedTo(untaught.exportShared());
         assertThat(appendedTo(shared)).isEqualTo(appended);
         shared[1] = 4;
         state.update(shared, 0, shared.length - appended.length - Integer.BYTES);

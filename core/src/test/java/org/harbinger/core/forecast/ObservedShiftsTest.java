@@ -29,7 +29,7 @@ class ObservedShiftsTest {
         track.value = from;
         for (int sensor = 0; sensor < sensors; sensor++) {
             now += 1000;
-            shifts.learn(track, to, now, scale);
+            shifts.learn(track, to, now, now, scale);
         }
     }
 

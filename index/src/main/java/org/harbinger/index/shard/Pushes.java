@@ -239,7 +239,7 @@ final class Pushes {
     static void learn(ShardState state, int slot, Observation seen, Use use) {
         state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), use != Use.SETS_VALUE);
         if (use == Use.TRAINS && state.arms.get(slot) == null) {
-            state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis());
+            state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis(), seen.heardMillis());
         } else {
             state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());
         }

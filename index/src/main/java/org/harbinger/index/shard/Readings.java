@@ -119,7 +119,7 @@ public final class Readings {
             state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
             state.contents.forecaster().observe(slot, value, takenMillis);
         } else {
-            state.contents.forecaster().learn(slot, value, takenMillis);
+            state.contents.forecaster().learn(slot, value, takenMillis, seen.heardMillis());
         }
     }
 

@@ -15,6 +15,7 @@ import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.LossWatch;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
+import org.harbinger.core.forecast.LearningRules;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.ServiceOdds;
@@ -130,6 +131,7 @@ public final class ShardState {
         awaitsActivation = header.getAwaitsActivation();
         compared = header.getCompared();
         saferRules = header.getSaferRules();
+        forecaster.learnBy(saferRules ? LearningRules.CURRENT : LearningRules.CREDULOUS);
         time = header.getTime();
         kindModel = header.getKindModel();
     }
@@ -192,6 +194,7 @@ public final class ShardState {
     /** Call it before the first entry of that version is applied. */
     void takeSaferRules() {
         saferRules = true;
+        contents.forecaster().learnBy(LearningRules.CURRENT);
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
         UnrecordedMoves.note(this);
     }

@@ -1,0 +1,158 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+import static org.harbinger.core.forecast.Town.START;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import org.harbinger.api.Kind;
+import org.harbinger.api.Range;
+import org.harbinger.core.forecast.PushingGauges.Push;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Random fleets of gauges with no history, which push through a flood. The rules of 0.3.0 show that each trial can fail. */
+@Tag("fast")
+class PushingFleetsTest {
+    private static final int FLEETS = 20;
+
+    @Test
+    void aRiseThatHasEndedIsNotCarriedOn() {
+        assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CURRENT)))
+                .isLessThan(0.05);
+        assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CREDULOUS)))
+                .isGreaterThan(0.5);
+    }
+
+    @Test
+    void lateReadingsEraseNoFlood() {
+        assertThat(worst(seed -> rejectedByABacklog(seed, LearningRules.CURRENT)))
+                .isLessThan(0.05);
+        assertThat(worst(seed -> rejectedByABacklog(seed, LearningRules.CREDULOUS)))
+                .isGreaterThan(0.5);
+    }
+
+    @Test
+    void aCopyGivesTheSameChancesAtAnyMomentOfAFlood() {
+        assertThat(worst(seed -> changeByACopy(seed, LearningRules.CURRENT))).isZero();
+    }
+
+    @Test
+    void aCopyInTheFormatOfTheLastReleaseKeepsItsDoubt() {
+        assertThat(worst(seed -> changeByACopy(seed, LearningRules.CREDULOUS))).isLessThan(0.1);
+    }
+
+    @Test
+    void aReplicaThatRestartedBeforeTheNewRulesStoresWhatTheOthersDo() {
+        SplittableRandom random = new SplittableRandom(1);
+        PushingGauges gauges = fleet(random, START + 3 * HOUR, 5 * MINUTE, 2, LearningRules.CREDULOUS);
+        gauges.pushes(10 * MINUTE, 0.01, START + 3 * HOUR + 4 * MINUTE).forEach(gauges::deliver);
+        assertThat(Envelope.versionOf(gauges.town.forecaster.exportShared())).isEqualTo(5);
+        Forecaster restarted = gauges.town.restored();
+        restarted.learnBy(LearningRules.CREDULOUS);
+
+        restarted.learnBy(LearningRules.CURRENT);
+        gauges.town.forecaster.learnBy(LearningRules.CURRENT);
+
+        assertThat(restarted.exportShared()).isEqualTo(gauges.town.forecaster.exportShared());
+    }
+
+    @Test
+    void aReplicaKeepsItsCalibrationWhenItRebuildsItsState() {
+        Town town = new Town(Kind.PARKING_BAY, 300);
+        Range free = town.usualRange();
+        for (int minute = 0; minute < 120; minute++) {
+            town.probabilities(free);
+            town.run(MINUTE, 6);
+        }
+        town.read(0);
+        long later = town.now + 10 * MINUTE;
+        float stated = town.forecaster.probability(0, free, later);
+        Forecaster rebuilt = town.restored();
+        assertThat(rebuilt.probability(0, free, later)).isNotEqualTo(stated);
+
+        rebuilt.inheritCalibration(town.forecaster);
+
+        assertThat(rebuilt.probability(0, free, later)).isEqualTo(stated);
+    }
+
+    /** The share of gauges that are rejected for the level which each has pushed at least three times in a row. */
+    static double rejectedAfterARise(int seed, LearningRules rules) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long period = MINUTE * random.nextInt(5, 31);
+        long from = START + MINUTE * random.nextInt(120, 400);
+        long length = MINUTE * random.nextInt(10, 120);
+        double height = random.nextDouble(1, 6);
+        PushingGauges gauges = fleet(random, from, length, height, rules);
+        gauges.pushes(period, random.nextDouble(0.003, 0.02), from + length + period * random.nextInt(3, 9))
+                .forEach(gauges::deliver);
+        return rejected(gauges, height / 10);
+    }
+
+    /** How much the share of flooded gauges that are rejected grows when a few send the readings that they had stored. */
+    static double rejectedByABacklog(int seed, LearningRules rules) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long period = MINUTE * random.nextInt(5, 21);
+        long flood = START + 6 * HOUR;
+        PushingGauges gauges = fleet(random, flood, 1, 2, rules);
+        long cutOff = flood - MINUTE * random.nextInt(5, 240);
+        int oneIn = random.nextInt(8, 100);
+        List<Push> backlog = new ArrayList<>();
+        for (Push push : gauges.pushes(period, 0.01, flood + period / 3)) {
+            if (push.slot() % oneIn == 0 && push.millis() > cutOff) {
+                backlog.add(push);
+            } else {
+                gauges.deliver(push);
+            }
+        }
+        double before = rejected(gauges, 1);
+        if (random.nextBoolean()) {
+            backlog.sort(Comparator.comparingInt(Push::slot));
+        }
+        backlog.forEach(gauges::deliverLate);
+        return rejected(gauges, 1) - before;
+    }
+
+    /** The most that any gauge's chance differs in a copy, such as a split, a compaction or a restart makes. */
+    static double changeByACopy(int seed, LearningRules rules) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long period = MINUTE * random.nextInt(5, 21);
+        long from = START + 3 * HOUR;
+        PushingGauges gauges = fleet(random, from, random.nextBoolean() ? 1 : period, 2, rules);
+        gauges.pushes(period, 0.01, from + random.nextLong(period / 4)).forEach(gauges::deliver);
+        gauges.town.now += random.nextLong(period);
+        double[] before = gauges.chancesOfTruth(0.5);
+        gauges.town.forecaster = gauges.town.restored();
+        double[] after = gauges.chancesOfTruth(0.5);
+        return IntStream.range(0, before.length)
+                .mapToDouble(slot -> Math.abs(after[slot] - before[slot]))
+                .max()
+                .orElseThrow();
+    }
+
+    private static PushingGauges fleet(
+            SplittableRandom random, long from, long length, double height, LearningRules rules) {
+        PushingGauges gauges = new PushingGauges(
+                Kind.RIVER_GAUGE, random.nextInt(40, 300), random, PushingGauges.rise(from, length, height));
+        gauges.town.forecaster.learnBy(rules);
+        return gauges;
+    }
+
+    private static double rejected(PushingGauges gauges, double margin) {
+        return Arrays.stream(gauges.chancesOfTruth(margin))
+                .map(chance -> chance < 0.1 ? 1 : 0)
+                .average()
+                .orElseThrow();
+    }
+
+    private static double worst(IntToDoubleFunction trial) {
+        return IntStream.range(0, FLEETS).mapToDouble(trial).max().orElseThrow();
+    }
+}
