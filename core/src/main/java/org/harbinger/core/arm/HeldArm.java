@@ -172,7 +172,8 @@ public record HeldArm(
         return state == State.LIVE && blindSinceMillis == WATCHED;
     }
 
-    boolean isMuted(long nowMillis) {
+    /** Whether its terms have let it make no report since its last observation. */
+    public boolean isMuted(long nowMillis) {
         return state == State.USED_UP || nowMillis < mutedUntilMillis();
     }
 

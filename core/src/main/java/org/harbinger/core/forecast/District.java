@@ -15,6 +15,8 @@ final class District implements Districts.Area {
     float radiusMeters;
     /** How many it had then. */
     int drawnSensors;
+    /** How many of its sensors are too far from its centre to belong to it. */
+    int farSensors;
 
     private double lat;
     private double lon;

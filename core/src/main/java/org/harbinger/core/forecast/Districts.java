@@ -9,12 +9,16 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * Divides a shard into districts with about as many sensors each, by a k-d tree, so they are compact, and small where
- * sensors are dense. A district is divided only when one of its sensors is read, so the order in which a replica added
+ * sensors are dense. None is wider than one storm. A district is divided only when one of its sensors is read, so the order in which a replica added
  * them makes no difference. Any thread may look up a slot's district; the rest is the writer's.
  */
 final class Districts {
     static final double EARTH_METERS = 6_371_000;
     private static final int AXES = 3;
+    /** Along any axis. Sensors that are further apart share no sudden move, however few they are. */
+    private static final float WIDEST_METERS = 200_000;
+    /** Just over the diagonal of such a cube, so a district that has just been drawn has no sensor this far from its centre. */
+    private static final float FAR_METERS = 1.75f * WIDEST_METERS;
 
     /** A district, or a cut between two areas. */
     sealed interface Area permits District, Cut {}
@@ -49,20 +53,22 @@ final class Districts {
         District[] districts = slot < bySlot.length ? bySlot : Arrays.copyOf(bySlot, slot + Math.max(64, slot / 8));
         districts[slot] = (District) area;
         districts[slot].slots.add(slot);
+        districts[slot].farSensors += districts[slot].metersTo(point) > FAR_METERS ? 1 : 0;
         bySlot = districts;
     }
 
     void remove(int slot) {
         IntArrayList slots = of(slot).slots;
         slots.removeInt(slots.lastIndexOf(slot));
+        of(slot).farSensors -= of(slot).metersTo(pointOf(slot)) > FAR_METERS ? 1 : 0;
     }
 
-    /** The district of a sensor that has just been read, drawn again first if it has grown by half. */
-    District drawn(int slot) {
+    /** The district of a sensor that has just been read, drawn again first if it has grown by half, or too wide. */
+    District drawn(int slot, LearningRules rules) {
         District whole = of(slot);
-        if (whole.slots.size() > whole.drawnSensors * 3 / 2) {
+        if (whole.slots.size() > whole.drawnSensors * 3 / 2 || (rules.boundsDistricts() && whole.farSensors > 0)) {
             Area divided = divide(
-                    whole, whole.slots.intStream().mapToObj(this::pointOf).toList());
+                    whole, whole.slots.intStream().mapToObj(this::pointOf).toList(), rules);
             plant(replace(root, whole, divided), whole.slots);
         }
         return of(slot);
@@ -75,11 +81,8 @@ final class Districts {
     }
 
     /** It runs on the shard's loop, for the whole shard after a bulk load, so it avoids streams. */
-    private Area divide(District whole, List<float[]> points) {
+    private Area divide(District whole, List<float[]> points, LearningRules rules) {
         int parts = Math.ceilDiv(points.size(), usualSensors);
-        if (parts == 1) {
-            return whole.part(points);
-        }
         int axis = widestAxis(points);
         float[] sorted = new float[points.size()];
         for (int i = 0; i < sorted.length; i++) {
@@ -87,6 +90,9 @@ final class Districts {
         }
         Arrays.sort(sorted);
         float meters = sorted[(int) ((long) sorted.length * (parts / 2) / parts)];
+        if (meters == sorted[0] && rules.boundsDistricts() && sorted[sorted.length - 1] - sorted[0] > WIDEST_METERS) {
+            meters = (sorted[0] + sorted[sorted.length - 1]) / 2;
+        }
         if (meters == sorted[0]) {
             return whole.part(points);
         }
@@ -95,7 +101,7 @@ final class Districts {
         for (float[] point : points) {
             (point[axis] < meters ? below : above).add(point);
         }
-        return new Cut(axis, meters, divide(whole, below), divide(whole, above));
+        return new Cut(axis, meters, divide(whole, below, rules), divide(whole, above, rules));
     }
 
     private static int widestAxis(List<float[]> points) {

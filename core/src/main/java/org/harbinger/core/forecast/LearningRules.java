@@ -34,6 +34,15 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
+    boolean boundsDistricts() {
+        return this == CURRENT;
+    }
+
+    /** Whether a stuck sensor stays so until it moves, whatever its neighbours do and however seldom it is read. */
+    boolean keepsStuck() {
+        return this == CURRENT;
+    }
+
     boolean storesOutlooks() {
         return this == CURRENT;
     }

@@ -127,7 +127,7 @@ final class ReleasedStorms {
         }
         for (int slot = 0; slot < table.slots(); slot++) {
             if (table.isLive(slot)) {
-                neighbours.districts.drawn(slot);
+                neighbours.districts.drawn(slot, LearningRules.RELEASED);
                 Storm storm = over(table, slot);
                 withModel(rows, slot, model -> {
                     Track track = model.track;

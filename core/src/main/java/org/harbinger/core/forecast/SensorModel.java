@@ -84,6 +84,11 @@ final class SensorModel {
         return longEnough && skippedChanges() > mostSkipped();
     }
 
+    /** Whether it is stuck, and a reading of this value would show nothing else. */
+    boolean isStuckAt(double value) {
+        return value == track.value && isStuck();
+    }
+
     /** Chance alone would allow far fewer, but streets and docks do fall quiet for a night or a weekend. */
     private float mostSkipped() {
         return kind.family() == Family.CONTINUOUS ? 20 : 50;

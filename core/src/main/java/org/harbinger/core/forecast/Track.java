@@ -113,6 +113,17 @@ final class Track {
         lastMillis = timeMillis;
     }
 
+    /** Takes a reading of the same value, and leaves the gaps and the swing as they were. */
+    void hold(long timeMillis) {
+        updateTimeInState(ageMillis(timeMillis) / 1000f, false);
+        advance(value, timeMillis);
+    }
+
+    /** Whether no reading after a moment has differed from the one before. */
+    boolean hasHeldSince(long millis) {
+        return earlierSeconds[0] == 0 || lastMillis - (long) (1000.0 * heldSeconds) <= millis;
+    }
+
     /** Whether it has had so few readings that it still holds them all. */
     boolean isYoung() {
         return gapSeconds[LAGS - 1] == 0;

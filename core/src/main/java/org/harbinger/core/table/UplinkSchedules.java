@@ -20,6 +20,7 @@ public final class UplinkSchedules {
     private static final int SAMPLING_TRUST = 3;
 
     private static final int FOR_A_REPEAT = 2;
+    private static final int AGAINST_A_FLIP = 2;
     private static final int AGAINST_A_LOSS = 2;
     private static final int AGAINST_ANOTHER_GAP = 3;
     /** A sensor that misses more than this many pushes in a row is no longer expected. */
@@ -77,6 +78,18 @@ public final class UplinkSchedules {
 
     /** Notes a push that is later than the last, and says whether it is a fair sample. */
     public boolean note(int slot, long atMillis, boolean repeatsValue) {
+        return note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : 0);
+    }
+
+    /**
+     * As {@link #note}, for a sensor with two states. A flip earns no trust however punctual it is, since a timer or a fault that flips
+     * at a steady pace would otherwise teach that every reading differs from the last.
+     */
+    public boolean noteState(int slot, long atMillis, boolean repeatsValue) {
+        return note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : -AGAINST_A_FLIP);
+    }
+
+    private boolean note(int slot, long atMillis, int forValue) {
         Schedule known = get(slot);
         long gapMillis = known.lastMillis == 0 ? 0 : Math.min(atMillis - known.lastMillis, LONGEST_PERIOD_MILLIS);
         long periodMillis = known.periodMillis;
@@ -84,9 +97,7 @@ public final class UplinkSchedules {
         boolean onSchedule = spanned >= 1
                 && spanned <= 1 + MOST_LOST
                 && Math.abs(gapMillis - spanned * periodMillis) <= jitterMillis(periodMillis);
-        int earned = !onSchedule
-                ? -AGAINST_ANOTHER_GAP
-                : (spanned == 1 ? 1 : -AGAINST_A_LOSS) + (repeatsValue ? FOR_A_REPEAT : 0);
+        int earned = !onSchedule ? -AGAINST_ANOTHER_GAP : (spanned == 1 ? 1 : -AGAINST_A_LOSS) + forValue;
         int trust = Math.clamp(known.trust + earned, 0, MOST_TRUST);
         if (onSchedule) {
             periodMillis += (gapMillis / spanned - periodMillis) / 4;

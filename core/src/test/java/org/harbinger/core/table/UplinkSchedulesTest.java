@@ -9,6 +9,7 @@ import org.harbinger.core.table.UplinkSchedules.Schedule;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("fast")
@@ -41,6 +42,18 @@ class UplinkSchedulesTest {
     void norIsOneThatLooksEachPeriodAndSendsOnlyChanges() {
         assertThat(sampledShare(() -> periodsUntil(0.3) * PERIOD_MILLIS, () -> false))
                 .isLessThan(0.05);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "0.05, 0, 0.1", "0.7, 0.97, 1"})
+    void aStateThatFlipsAtASteadyPaceIsNoSampleUnlessItOftenRepeats(double repeatChance, double least, double most) {
+        int sampled = 0;
+        for (int push = 0; push < 20_000; push++) {
+            atMillis += PERIOD_MILLIS;
+            sampled += schedules.noteState(0, atMillis, random.nextDouble() < repeatChance) ? 1 : 0;
+        }
+
+        assertThat(sampled / 20_000.0).isBetween(least, most);
     }
 
     @Test

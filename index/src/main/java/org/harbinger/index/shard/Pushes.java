@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import org.harbinger.api.Family;
 import org.harbinger.api.Precision;
 import org.harbinger.api.Reading;
 import org.harbinger.core.arm.HeldArm;
@@ -223,8 +224,10 @@ final class Pushes {
     /** Adds a push to its sensor's schedule. */
     static Use note(ShardState state, int slot, Push push, double value) {
         long previousMillis = state.uplinks.lastMillis(slot);
-        boolean sampled = state.uplinks.note(
-                slot, push.getTakenAtMs(), value == state.contents.forecaster().lastValue(slot));
+        boolean repeats = value == state.contents.forecaster().lastValue(slot);
+        boolean sampled = (state.saferRules && state.contents.kind().family() == Family.TWO_STATE)
+                ? state.uplinks.noteState(slot, push.getTakenAtMs(), repeats)
+                : state.uplinks.note(slot, push.getTakenAtMs(), repeats);
         return !sampled ? Use.SETS_VALUE : isFirstOfItsSpell(push, previousMillis) ? Use.TRAINS : Use.TESTS;
     }
 

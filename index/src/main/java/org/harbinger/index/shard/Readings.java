@@ -117,6 +117,9 @@ public final class Readings {
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
             state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
+        }
+        // Silence has chosen the value of a sensor that was free to report. A read of a muted one is a fair sample.
+        if (arm != null && arm.wasWatched() && !(state.saferRules && arm.isMuted(takenMillis))) {
             state.contents.forecaster().observe(slot, value, takenMillis);
         } else {
             state.contents.forecaster().learn(slot, value, takenMillis, seen.heardMillis());

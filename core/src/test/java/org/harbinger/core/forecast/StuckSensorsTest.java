@@ -1,0 +1,71 @@
+package org.harbinger.core.forecast;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.core.forecast.Town.HOUR;
+import static org.harbinger.core.forecast.Town.MINUTE;
+
+import org.harbinger.api.Kind;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A stuck gauge stays stuck until it moves. The rules of 0.3.0 show that each case can fail. */
+@Tag("fast")
+class StuckSensorsTest {
+    private static final double JAMMED = 1.05;
+
+    private final Town town = new Town(Kind.RIVER_GAUGE, 60);
+
+    private void jamTheFirst(LearningRules rules) {
+        town.forecaster.learnBy(rules);
+        town.loadHistory(2);
+        town.weather = (slot, calm) -> slot == 0 ? JAMMED : calm;
+        for (int round = 0; round < 500 && !town.forecaster.isStuck(0); round++) {
+            readAll();
+        }
+        assertThat(town.forecaster.isStuck(0)).isTrue();
+    }
+
+    private void readAll() {
+        for (int slot = town.size - 1; slot >= 0; slot--) {
+            town.now += 10_000;
+            town.read(slot);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CURRENT, true", "CREDULOUS, false"})
+    void afterAPause(LearningRules rules, boolean stuck) {
+        jamTheFirst(rules);
+        town.forecaster.observe(0, JAMMED, town.now + 2 * HOUR);
+        town.forecaster.learn(0, JAMMED, town.now + 4 * HOUR);
+        assertThat(town.forecaster.isStuck(0)).isEqualTo(stuck);
+
+        town.forecaster.learn(0, JAMMED + 0.01, town.now + 5 * HOUR);
+        assertThat(town.forecaster.isStuck(0)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CURRENT, true", "CREDULOUS, false"})
+    void whenItsNeighboursFlood(LearningRules rules, boolean stuck) {
+        jamTheFirst(rules);
+        town.weather = (slot, calm) -> slot == 0 ? JAMMED : calm + 20;
+        readAll();
+        assertThat(town.forecaster.isStuck(0)).isEqualTo(stuck);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CURRENT, 0, true", "CURRENT, 0.01, false", "CREDULOUS, 0, false"})
+    void whenItsHistoryComesAfterItsFirstPushes(LearningRules rules, double step, boolean stuck) {
+        jamTheFirst(rules);
+        byte[] history = town.forecaster.exportModel(0);
+        Forecaster fresh = town.newForecaster();
+        fresh.learnBy(rules);
+        for (int push = 1; push <= 6; push++) {
+            fresh.observe(0, JAMMED + (push == 3 ? step : 0), town.now + push * MINUTE);
+        }
+        fresh.uploadModel(0, history);
+        assertThat(fresh.isStuck(0)).isEqualTo(stuck);
+        assertThat(fresh.lastReadMillis(0)).isEqualTo(town.now + 6 * MINUTE);
+    }
+}

@@ -1,0 +1,12 @@
+# A flood in London was forecast in Rome
+
+**Found by** an independent check of labels: `lab/bugs/labels/flood_spreads_to_far_city.py`.
+
+**How it showed.** London's 135 gauges rose. All 30 in Rome became matches at 0.996, against their own readings of two minutes before.
+
+**Cause.** Districts were divided by number alone, so the two cities were one district.
+
+**Fix.** From cluster version 9 on, a district that is over 200 km wide along any axis is cut in the middle. One that already exists is drawn again at its next reading, if it has a sensor over 350 km from its centre.
+The width is a judgement of how far one storm reaches, and was not measured. Two towns that are nearer than that can still share a district. A fleet that is thinly spread over the world now has many small districts, which learn less from each other.
+
+**Test.** `FarCitiesTest`.
