@@ -17,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RisingRiversTest {
     private static final String YAML = """
             name: rivers
-            seed: 1
+            seed: %d
             start: "Thu 16:30"
             history: 2d
             duration: 5m
@@ -33,12 +33,21 @@ class RisingRiversTest {
               - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
             """;
 
+    /** One town can meet the limit by luck, so each of several must. */
+    private static final int SEEDS = 12;
+
     @Test
     @ExpectedToFail(
             value = "in a rise's first minutes, unsure chances are just over 0.03 off",
             withExceptions = AssertionError.class)
     void unsureChancesComeTrueAsOftenAsTheySay() {
-        World world = World.load(Scenario.parse(YAML, "rivers"), null);
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            assertCalibrated(seed);
+        }
+    }
+
+    private static void assertCalibrated(int seed) {
+        World world = World.load(Scenario.parse(YAML.formatted(seed), "rivers"), null);
         ModelCache models = new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.QUICK, null);
         Replay.Setup setup =
                 Replay.Setup.production(1, Duration.ofMinutes(20), 1).sizedFor(world.scenario());

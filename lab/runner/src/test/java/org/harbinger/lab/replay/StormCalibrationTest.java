@@ -18,7 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StormCalibrationTest {
     private static final String YAML = """
             name: air
-            seed: 1
+            seed: %d
             start: "Thu 16:30"
             history: 1d
             duration: %s
@@ -34,31 +34,43 @@ class StormCalibrationTest {
               - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
             """;
 
-    private static final World TOWN = World.load(Scenario.parse(YAML.formatted("2m", ""), "air"), null);
-    private static final ModelCache MODELS =
-            new ModelCache(TOWN, Timeline.virtual(TOWN.scenario()), Fitter.Effort.QUICK, null);
+    /** One town can meet the limit by luck, so each of several must. */
+    private static final int SEEDS = 12;
 
     @Test
     @ExpectedToFail(
             value = "until a district's first readings show the storm, its forecasts are those of a calm day",
             withExceptions = AssertionError.class)
     void probabilitiesAreCalibratedInTheFirstMinute() {
-        assertCalibrated(TOWN, Score.Period.STORM_ARRIVING);
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            World town = town(seed);
+            assertCalibrated(town, modelsOf(town), Score.Period.STORM_ARRIVING);
+        }
     }
 
     @Test
     @ExpectedToFail(value = "the cause is not known", withExceptions = AssertionError.class)
     void probabilitiesAreCalibratedFromTwoMinutesAmongArmedSensors() {
-        Scenario armed = Scenario.parse(YAML.formatted("6m", ", reporting: {air-monitor: 0.5}"), "armed");
-
-        assertCalibrated(World.of(armed, TOWN.traces()), Score.Period.STORM);
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            World town = town(seed);
+            Scenario armed = Scenario.parse(YAML.formatted(seed, "6m", ", reporting: {air-monitor: 0.5}"), "armed");
+            assertCalibrated(World.of(armed, town.traces()), modelsOf(town), Score.Period.STORM);
+        }
     }
 
-    private static void assertCalibrated(World world, Score.Period period) {
+    private static World town(int seed) {
+        return World.load(Scenario.parse(YAML.formatted(seed, "2m", ""), "air"), null);
+    }
+
+    private static ModelCache modelsOf(World town) {
+        return new ModelCache(town, Timeline.virtual(town.scenario()), Fitter.Effort.QUICK, null);
+    }
+
+    private static void assertCalibrated(World world, ModelCache models, Score.Period period) {
         Replay.Setup setup =
                 Replay.Setup.production(1, Duration.ofMinutes(5), 1).sizedFor(world.scenario());
         Score.OfKind air =
-                new Replay(world, MODELS, setup).run().score().kinds().get("air-monitor");
+                new Replay(world, models, setup).run().score().kinds().get("air-monitor");
         Limit error = Gates.calibration("air-monitor", air, period);
 
         if (!error.judged()) {
