@@ -7,4 +7,6 @@ The same test kept a slow newcomer from being promoted, and a dead voter of four
 
 **Fix.** Changes of members go by `Followers.follows`, which does not depend on how long the disk takes. See [the design](../one-bad-disk.md).
 
-**Test.** `SlowDiskTest`.
+That passed its tests, but the script still failed. The planner gives a fifth copy only to a group whose four are all current, and it went by the same mark. So a leader's heartbeat now counts a voter that is only slow as a copy, and `status` does too.
+
+**Test.** `SlowDiskTest` and `RepairBesideSlowDiskTest`. The second needed fsyncs of 1 to 2 s to fail: with quicker ones, a chance gap in the pushes let the repair through.

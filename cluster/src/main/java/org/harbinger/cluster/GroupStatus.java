@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters the servers that vote
  * @param learners the servers that are copying the group and do not vote yet
  * @param lagging on the leader, the members that are silent or still catching up
+ * @param slow those of the lagging that hold the log but for its last moments, and so count as copies, though they cannot take the lead
  * @param tailBytes the heap that the log since the last snapshot takes
  * @param waiting why this replica cannot serve, in words for the operator; null when it can
  * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
@@ -24,6 +25,7 @@ public record GroupStatus(
         List<String> voters,
         List<String> learners,
         List<String> lagging,
+        List<String> slow,
         long tailBytes,
         long snapshotBytes,
         @Nullable String waiting,

@@ -17,11 +17,15 @@ final class Statuses {
         List<String> voters = new ArrayList<>(state.votingMemberCount());
         List<String> learners = new ArrayList<>(0);
         List<String> lagging = new ArrayList<>(0);
+        List<String> slow = new ArrayList<>(0);
         for (RaftEndpoint member : state.members()) {
             Seat seat = (Seat) member;
             (state.isVotingMember(seat) ? voters : learners).add(seat.server());
             if (replica.core.isLeader() && !seat.equals(replica.seat) && !replica.followers.isCaughtUp(seat)) {
                 lagging.add(seat.server());
+                if (replica.followers.isDependable(seat)) {
+                    slow.add(seat.server());
+                }
             }
         }
         return new GroupStatus(
@@ -33,6 +37,7 @@ final class Statuses {
                 Collections.unmodifiableList(voters),
                 Collections.unmodifiableList(learners),
                 Collections.unmodifiableList(lagging),
+                Collections.unmodifiableList(slow),
                 replica.store.tailBytes(),
                 replica.store.snapshot().getSizeBytes(),
                 waiting(replica),

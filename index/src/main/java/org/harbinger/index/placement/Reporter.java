@@ -209,7 +209,10 @@ public final class Reporter {
                 .setIncomplete(status.incomplete())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {
-            report.setLeading(true).addAllVoters(status.voters()).addAllLagging(status.lagging());
+            report.setLeading(true).addAllVoters(status.voters());
+            status.lagging().stream()
+                    .filter(member -> !status.slow().contains(member))
+                    .forEach(report::addLagging);
         }
         return report;
     }
