@@ -1,5 +1,7 @@
 # The MQTT bridge
 
+[Our own subscriber](mqtt-subscriber.md) has since replaced the client library, and the dating by arrival.
+
 ## The problem
 
 No LoRaWAN fleet that was tried could connect. Through a home-made cache, a river at 1.3 m stayed rejected for up to 146 s. `POST /v1/readings` existed, but each city

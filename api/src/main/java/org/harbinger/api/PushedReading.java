@@ -7,6 +7,9 @@ package org.harbinger.api;
  * @param takenAtMillis the Unix time at which it was measured. A repeat must give the same.
  */
 public record PushedReading(String id, double value, long takenAtMillis) {
+    /** Why a cluster with no gateways refuses a reading. It may be about to be restored, so a sender should keep the reading. */
+    public static final String CLUSTER_IS_EMPTY = "no sensor has this id, since the cluster is empty";
+
     public PushedReading {
         Names.requireId("id", id);
         Refusal.require(!Double.isInfinite(value), "value", "must be a number");

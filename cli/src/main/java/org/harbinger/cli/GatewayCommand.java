@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Pusher;
 import org.harbinger.gateway.Device;
 import org.harbinger.gateway.DeviceRadio;
 import org.harbinger.gateway.ReplyFormat;
@@ -19,6 +20,7 @@ import org.harbinger.gateway.mqtt.Broker;
 import org.harbinger.gateway.mqtt.MessageFormat;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MqttBridge;
+import org.harbinger.gateway.push.ClusterDates;
 import org.harbinger.gateway.push.SiblingPushes;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.protocol.Relay;
@@ -166,7 +168,7 @@ final class GatewayCommand implements Callable<Integer> {
         Source source = reading.source(devices);
         WatchedFile<Map<String, Device>> list = new WatchedFile<>(devices, () -> replies.read(source));
         Credentials own = Credentials.load(relay.credentials, Role.GATEWAY, id).watched();
-        SiblingPushes siblings = new SiblingPushes(ClusterOptions.canPush() ? uploaderOf(client) : null);
+        SiblingPushes siblings = new SiblingPushes();
         try (RealHost host = RealHost.startWithoutDisk(1, own);
                 DeviceRadio radio = new DeviceRadio(
                         list.contents(),
@@ -174,6 +176,11 @@ final class GatewayCommand implements Callable<Integer> {
                         siblings,
                         host.eventLoops(),
                         host.clock())) {
+            if (ClusterOptions.canPush()) {
+                Pusher pusher = ClusterOptions.pusher(client);
+                siblings.start(new Uploader(
+                        new ClusterDates(pusher::push, pusher::serverMillis, radio::wallMillis), RealHost.CLOCK));
+            }
             Relay receiver = new Relay(
                     id, relay.readsPerSecond, radio, host.clock(), host.loops().getFirst(), host.newRandom());
             list.watch(radio::replaceDevices);

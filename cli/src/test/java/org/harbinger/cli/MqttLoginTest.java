@@ -18,12 +18,7 @@ class MqttLoginTest {
 
     @Test
     void theBridgeLogsInOrSaysWhatIsWrong() throws IOException {
-        for (String name : List.of("broker", "bridge")) {
-            run(
-                    "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -addext subjectAltName=IP:127.0.0.1"
-                            + " -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem".formatted(name));
-        }
-        run("openssl pkey -traditional -in bridge.key -out old-form.key");
+        makeCertificates();
         run("mosquitto_passwd -b -c passwords rivers@ttn se:same");
         try (OneServer server = new OneServer(folder.resolve("server"));
                 Mosquitto broker = new Mosquitto(folder, """
@@ -41,6 +36,30 @@ class MqttLoginTest {
             assertThat(wrongName.awaitExit()).isEqualTo(1);
             assertThat(wrongName.output()).contains("not trusted for that name");
         }
+    }
+
+    @Test
+    void aRefusedCertificateEndsTheStart() throws IOException {
+        makeCertificates();
+        try (OneServer server = new OneServer(folder.resolve("server"));
+                Mosquitto broker = new Mosquitto(folder, """
+                        certfile broker.pem
+                        keyfile broker.key
+                        cafile broker.pem
+                        require_certificate true""");
+                Launched stranger = bridge(server, "127.0.0.1:" + broker.port, "se:same")) {
+            assertThat(stranger.awaitExit()).isEqualTo(1);
+            assertThat(stranger.output()).contains("refuses the client's certificate");
+        }
+    }
+
+    private void makeCertificates() throws IOException {
+        for (String name : List.of("broker", "bridge")) {
+            run(
+                    "openssl req -x509 -nodes -newkey ec -pkeyopt ec_paramgen_curve:P-256 -addext subjectAltName=IP:127.0.0.1"
+                            + " -subj /CN=%1$s -keyout %1$s.key -out %1$s.pem".formatted(name));
+        }
+        run("openssl pkey -traditional -in bridge.key -out old-form.key");
     }
 
     private Launched bridge(OneServer server, String address, String password) throws IOException {

@@ -1,8 +1,12 @@
 package org.harbinger.client;
 
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
@@ -23,6 +27,11 @@ public final class Pusher {
     /** A server keeps trying for this long. */
     private static final long WAIT_NANOS = 30_000_000_000L;
 
+    /** A request gets the time that its body takes at 32 kbit/s, up to {@link #LONGEST_UPLOAD_SECONDS}. */
+    private static final int SLOWEST_BYTES_A_SECOND = 4_000;
+
+    private static final int LONGEST_UPLOAD_SECONDS = 150;
+
     private final Supplier<ClientLane> lanes;
     private final Map<String, String> headers;
 
@@ -41,12 +50,31 @@ public final class Pusher {
         return SplitBatches.send(jsonLines.clone(), this::send); // The caller may use its buffer again.
     }
 
+    /** A server's Unix time, cut to whole seconds, for a sender that dates readings by its own clock. */
+    public CompletableFuture<Long> serverMillis() {
+        return post(
+                new byte[0],
+                (reply, server, sentNanos) -> DateTimeFormatter.RFC_1123_DATE_TIME
+                        .parse(
+                                Objects.requireNonNull(reply.header("date"), "the server's reply has no Date"),
+                                Instant::from)
+                        .toEpochMilli());
+    }
+
     private CompletableFuture<BulkReport> send(byte[] jsonLines) {
-        ApiRequest<BulkReport> request = new ApiRequest<>(
+        return post(
+                jsonLines,
+                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), BulkReport.class));
+    }
+
+    private <T> CompletableFuture<T> post(byte[] jsonLines, ApiRequest.Reader<T> reader) {
+        ApiRequest<T> request = new ApiRequest<>(
                 ApiRequest.Kind.READ,
                 waitMillis -> new Line.Message("POST", PushLines.PATH, headers, jsonLines),
-                WAIT_NANOS,
-                (reply, server, sentNanos) -> Json.MAPPER.readValue(reply.body(), 0, reply.length(), BulkReport.class),
+                WAIT_NANOS
+                        + TimeUnit.SECONDS.toNanos(
+                                Math.min(LONGEST_UPLOAD_SECONDS, jsonLines.length / SLOWEST_BYTES_A_SECOND)),
+                reader,
                 reply -> true,
                 null);
         ClientLane lane = lanes.get();

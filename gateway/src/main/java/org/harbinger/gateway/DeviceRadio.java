@@ -81,6 +81,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         this.coap = new CoapLink(settings.coapAddress, new Tokens(settings.secret), clock, addresses, this::heard);
     }
 
+    /** The clock that dates the values of siblings. */
+    public long wallMillis() {
+        return clock.wallMillis();
+    }
+
     /** Takes up a changed list. Sensors that keep their URL keep their arms. Any thread. */
     public void replaceDevices(Map<String, Device> listed) {
         devices = new Devices(listed);
@@ -110,8 +115,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         Devices listed = devices;
         start(sensor, listed, done, (device, sentMillis) -> {
             Optional<Answer> answer = (device.isCoap() ? coap : http).ask(device, patience);
+            long cachedMillis =
+                    answer.map(given -> given.cachedMillis().orElse(0)).orElse(0L);
             listed.forEachSibling(
-                    sensor, (sibling, its) -> share(sibling, replyIn(its, answer, sentMillis), sentMillis));
+                    sensor,
+                    (sibling, its) -> share(sibling, replyIn(its, answer, sentMillis), sentMillis, cachedMillis));
             return replyIn(device, answer, sentMillis);
         });
     }
@@ -132,13 +140,21 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         });
     }
 
-    /** A value of unknown age is left out. */
-    private void share(String sibling, Reply reply, long sentMillis) {
-        long takenMillis = sentMillis - reply.ageMillis().orElse(0);
+    /**
+     * A fault holds as of the answer, whatever the time of a sample beside it. A value is left out if servers would not take it from a
+     * read. That may be so for any boolean, since only they know whether its kind has two states.
+     */
+    private void share(String sibling, Reply reply, long sentMillis, long cachedMillis) {
         if (reply.result() == Result.RESULT_OUT_OF_SERVICE) {
-            siblingValues.accept(PushedReading.outOfService(sibling, takenMillis));
-        } else if (reply.result() == Result.RESULT_READING || reply.ageMillis().isPresent()) {
-            siblingValues.accept(PushedReading.of(sibling, reply.value(), takenMillis));
+            if (cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
+                siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - cachedMillis));
+            }
+            return;
+        }
+        long ageMillis =
+                reply.ageMillis().orElse(reply.result() == Result.RESULT_READING ? 0 : Payload.UNKNOWN_AGE_MILLIS);
+        if (ageMillis <= Payloads.OLDEST_USEFUL_MILLIS && !reply.isBoolean()) {
+            siblingValues.accept(PushedReading.of(sibling, reply.value(), sentMillis - ageMillis));
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** How old an HTTP answer's headers say that it is (RFC 9110, 6.6.1 and 8.8.2; RFC 9111, 5.1). The oldest counts. */
 final class HeaderAge {
@@ -19,7 +20,12 @@ final class HeaderAge {
     /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
     private static final Pattern CACHE_REPORT = Pattern.compile("(?i)(.*-)?cached?(-status)?");
 
-    private static final Pattern HIT = Pattern.compile("(?i)(^|[,;_])\\s*+(hit|stale|updating)(?![^\\s,;_])");
+    /** How one cache says that it asked the device: in a word, or by RFC 9211's {@code fwd}. Any other report counts as a hit. */
+    private static final Pattern MISS = Pattern.compile(
+            "(?i)(tcp_)?(miss|pass|bypass|expired|dynamic|uncacheable|config_nocache|client_refresh_miss|refresh_modified|none|no|false|0)(\\s[^;]*)?|.*;\\s*fwd=.*|");
+
+    /** A cache that has forwarded a request may still answer from its store, or with the answer to an earlier request. */
+    private static final Pattern REUSED = Pattern.compile("(?i);\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
 
     private static final Pattern CACHE_HITS = Pattern.compile("(?i)(.*-)?cache-hits");
 
@@ -31,16 +37,11 @@ final class HeaderAge {
         for (String age : headers.getAll(HttpHeaderNames.AGE)) {
             ages.add(age.matches("\\d{1,9}") ? 1000 * Long.parseLong(age) : UNREADABLE_MILLIS);
         }
-        if (!headers.contains(HttpHeaderNames.AGE)
-                && headers.getAll(HttpHeaderNames.WARNING).stream().anyMatch(STALE_WARNING.asPredicate())) {
-            ages.add(UNREADABLE_MILLIS);
-        }
-        for (Map.Entry<String, String> header : headers) {
-            if ((CACHE_REPORT.matcher(header.getKey()).matches()
-                            && HIT.matcher(header.getValue()).find())
-                    || (CACHE_HITS.matcher(header.getKey()).matches()
-                            && header.getValue().matches(".*[1-9].*"))) {
-                ages.add(0);
+        if (!headers.contains(HttpHeaderNames.AGE)) {
+            if (headers.getAll(HttpHeaderNames.WARNING).stream().anyMatch(STALE_WARNING.asPredicate())) {
+                ages.add(UNREADABLE_MILLIS);
+            } else if (headers.entries().stream().anyMatch(HeaderAge::showsHit)) {
+                ages.add(headers.contains(HttpHeaderNames.LAST_MODIFIED) ? 0 : UNREADABLE_MILLIS);
             }
         }
         // A date has whole seconds. One within the request's own second is all that a new message can show.
@@ -66,5 +67,16 @@ final class HeaderAge {
                         ? UNREADABLE_MILLIS
                         : sentMillis - date.toInstant().toEpochMilli())
                 .max();
+    }
+
+    private static boolean showsHit(Map.Entry<String, String> header) {
+        if (CACHE_REPORT.matcher(header.getKey()).matches()) {
+            return REUSED.matcher(header.getValue()).find()
+                    || !Stream.of(header.getValue().split(",", -1))
+                            .map(String::strip)
+                            .allMatch(MISS.asMatchPredicate());
+        }
+        return CACHE_HITS.matcher(header.getKey()).matches()
+                && header.getValue().matches(".*[1-9].*");
     }
 }

@@ -2,7 +2,11 @@ package org.harbinger.gateway;
 
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
+import java.util.Locale;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -15,23 +19,43 @@ public final class JsonValues {
     /** A larger Unix time is in a finer unit: this is 1973 in milliseconds, and 5138 in seconds. */
     private static final double MOST_UNIX_SECONDS = 1e11;
 
+    /** The offset may be Z, +01, +0100 or +01:00. */
+    private static final DateTimeFormatter ISO_8601 = new DateTimeFormatterBuilder()
+            .parseCaseInsensitive()
+            .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+            .appendPattern("[ ][XXXXX][X]")
+            .toFormatter(Locale.ROOT)
+            .withResolverStyle(ResolverStyle.STRICT);
+
     private JsonValues() {}
 
-    /** Reads a Unix time, in seconds or a finer unit, or an RFC 3339 time with its offset. */
+    /** Reads a time since 2000: a Unix time, in seconds or a finer unit, or an ISO 8601 time with its offset. */
     public static OptionalLong unixMillis(JsonNode time) {
+        return statedMillis(time).stream()
+                .filter(millis -> millis >= LEAST_UNIX_SECONDS * 1000)
+                .findAny();
+    }
+
+    /** Whether it is an uptime, or comes from a clock that was never set. */
+    public static boolean isFromUnsetClock(JsonNode time) {
+        return time.isNull()
+                || (statedMillis(time).isPresent() && unixMillis(time).isEmpty());
+    }
+
+    private static OptionalLong statedMillis(JsonNode time) {
         double number = number(time);
         if (Double.isFinite(number)) {
             double millis = number < MOST_UNIX_SECONDS ? number * 1000 : number;
             while (millis >= MOST_UNIX_SECONDS * 1000) {
                 millis /= 1000;
             }
-            return millis >= LEAST_UNIX_SECONDS * 1000 ? OptionalLong.of((long) millis) : OptionalLong.empty();
+            return OptionalLong.of((long) millis);
         }
         if (!time.isString()) {
             return OptionalLong.empty();
         }
         try {
-            return OptionalLong.of(OffsetDateTime.parse(time.stringValue().replace(' ', 'T'))
+            return OptionalLong.of(OffsetDateTime.parse(time.stringValue().replaceFirst("^(.{10}) ", "$1T"), ISO_8601)
                     .toInstant()
                     .toEpochMilli());
         } catch (DateTimeParseException | ArithmeticException _) {

@@ -111,6 +111,15 @@ public final class Payload {
         return takenMillis;
     }
 
+    /** Each {@code time} that {@link #takenMillis} has passed over, and that may say that the value is old. */
+    public List<JsonNode> unreadTimes() {
+        return format.timePath() != null || format.measuresOnRequest()
+                ? List.of()
+                : standard(TIME).stream()
+                        .filter(time -> JsonValues.unixMillis(time).isEmpty())
+                        .toList();
+    }
+
     private JsonNode valueMember() {
         return format.valuePath() != null ? root.at(format.valuePath()) : root.isObject() ? root.path(VALUE) : root;
     }

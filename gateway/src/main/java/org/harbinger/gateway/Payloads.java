@@ -11,7 +11,7 @@ final class Payloads {
     private static final long SKEW_MILLIS = 5_000;
 
     /** Servers learn nothing from an older value. */
-    private static final long OLDEST_USEFUL_MILLIS = 3_600_000;
+    static final long OLDEST_USEFUL_MILLIS = 3_600_000;
 
     private Payloads() {}
 

@@ -236,10 +236,15 @@ class DeviceRadioTest {
                 "X-Cache-Status: STALE",
                 "X-Cached: HIT",
                 "X-Cache-Hits: 0, 3",
+                "Cache-Status: edge; hit=?1",
+                "Cache-Status: edge; fwd=stale; fwd-status=503",
+                "X-Cache: hit-front",
+                "X-Cache: MISS, HIT-STALE",
+                "X-Cache: TCP_REFRESH_FAIL_OLD",
                 "Cache-Status: edge; hit")) {
-            assertThat(readHttpBytes(answerWith(header), false).result())
-                    .as(header)
-                    .isEqualTo(Result.RESULT_STALE_READING);
+            Reply reply = readHttpBytes(answerWith(header), false);
+            assertThat(reply.ageMillis().orElse(0)).as(header).isGreaterThan(3_600_000);
+            assertThat(reply.result()).as(header).isEqualTo(Result.RESULT_STALE_READING);
         }
         assertThat(readHttpBytes(answerWith("Warning: 110 - \"Stale\"\r\nAge: 60"), false))
                 .isEqualTo(Reply.aged(7, 60_000));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.JsonValues;
@@ -34,8 +35,8 @@ final class StationReadings {
      */
     private record Statement(double value, long statedMillis) {}
 
-    /** {@code copyMillis} is the time of the newest copy of the file that made the statement. */
-    private record Sent(Statement statement, long dateMillis, long copyMillis) {}
+    /** {@code copyMillis} is the time of the newest copy of the file that made the statement, and {@code reportMillis} that of the station's newest count. */
+    private record Sent(Statement statement, long dateMillis, long copyMillis, long reportMillis) {}
 
     private final Map<String, Sent> lastSent = new HashMap<>();
     private long misdatedMillis;
@@ -54,6 +55,7 @@ final class StationReadings {
             BiConsumer<String, String> problems)
             throws FeedException {
         long updatedMillis = updatedMillis(status, stations.values(), nowMillis);
+        requireReportsInZone(status, stations.values(), nowMillis);
         lastSent.keySet().retainAll(stations.keySet());
         List<Uploader.Entry> entries = new ArrayList<>();
         stations.forEach((id, station) -> {
@@ -65,8 +67,13 @@ final class StationReadings {
             }
             try {
                 Statement statement = statementOf(station, updatedMillis, nowMillis);
+                long lastReportMillis = last == null ? 0 : last.reportMillis;
+                long reportMillis = Double.isNaN(statement.value) ? lastReportMillis : statement.statedMillis;
+                if (reportMillis < lastReportMillis) {
+                    return; // A new copy may come from a backend that lags.
+                }
                 long dateMillis = dateOf(statement, last, Math.min(updatedMillis, nowMillis));
-                lastSent.put(id, new Sent(statement, dateMillis, updatedMillis));
+                lastSent.put(id, new Sent(statement, dateMillis, updatedMillis, reportMillis));
                 entries.add(
                         new Uploader.Entry(new PushedReading(sensor, statement.value, dateMillis), "Station " + id));
             } catch (Unusable why) {
@@ -97,6 +104,23 @@ final class StationReadings {
                     "has a last_updated in the future; check the publisher's time zone, and this machine's clock");
         }
         return millis;
+    }
+
+    /** In a zone east of the true one, live stations report from the future, and those that look current have been silent for hours. */
+    private static void requireReportsInZone(FeedFile status, Collection<JsonNode> stations, long nowMillis)
+            throws FeedException {
+        long[] recent = stations.stream()
+                .flatMapToLong(station -> reportedMillis(station).stream())
+                .filter(reported -> reported >= nowMillis - FEED_LAG_MILLIS)
+                .toArray();
+        long future = LongStream.of(recent)
+                .filter(reported -> reported > nowMillis + SKEW_MILLIS)
+                .count();
+        if (future > 1 && 2 * future > recent.length) {
+            throw new FeedException(
+                    status.url(),
+                    "has a last_reported in the future for most live stations; check the publisher's time zone, and this machine's clock");
+        }
     }
 
     /** A closure is the publisher's statement, and holds as of the file. A closed station itself has often been silent for weeks. */

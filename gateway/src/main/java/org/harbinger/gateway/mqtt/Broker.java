@@ -1,12 +1,19 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.MqttClient;
-import com.hivemq.client.mqtt.MqttClientBuilder;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Consumer;
 import org.harbinger.gateway.Authority;
 import org.harbinger.gateway.TlsFiles;
 
@@ -19,6 +26,10 @@ import org.harbinger.gateway.TlsFiles;
 public record Broker(URI url, String user, String password, TlsFiles tls, boolean version5) {
     private static final List<String> PLAIN = List.of("mqtt", "tcp", "ws");
     private static final List<String> SECURE = List.of("mqtts", "ssl", "wss");
+    private static final int MOST_HANDSHAKE_BYTES = 65_536;
+
+    /** MQTT's own limit. A broker may put a whole packet in one frame. */
+    private static final int MOST_PACKET_BYTES = (1 << 28) + 4;
 
     /** Throws an {@link IllegalArgumentException} for the operator, which never quotes the URL: that may hold a password. */
     public Broker {
@@ -51,22 +62,44 @@ public record Broker(URI url, String user, String password, TlsFiles tls, boolea
         }
     }
 
-    MqttClientBuilder newClient() throws IOException {
+    InetSocketAddress address() {
         Authority authority = new Authority(url);
-        MqttClientBuilder client =
-                MqttClient.builder().serverHost(authority.host()).serverPort(authority.port());
-        if (url.getScheme().startsWith("ws")) {
-            client = client.webSocketConfig()
-                    .serverPath(url.getPath())
-                    .queryString(Objects.toString(url.getQuery(), ""))
-                    .applyWebSocketConfig();
-        }
-        return SECURE.contains(url.getScheme())
-                ? client.sslConfig()
-                        .trustManagerFactory(tls.trustManagers())
-                        .keyManagerFactory(tls.keyManagers())
-                        .applySslConfig()
-                : client;
+        return InetSocketAddress.createUnresolved(authority.host(), authority.port());
+    }
+
+    /** Gives what adds TLS and WebSockets to a new channel, as the URL asks. */
+    Consumer<Channel> transport() throws IOException {
+        SslContext secure = SECURE.contains(url.getScheme())
+                ? SslContextBuilder.forClient()
+                        .sslProvider(SslProvider.JDK)
+                        .trustManager(tls.trustManagers())
+                        .keyManager(tls.keyManagers())
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build()
+                : null;
+        return channel -> {
+            if (secure != null) {
+                channel.pipeline()
+                        .addLast(secure.newHandler(
+                                channel.alloc(),
+                                address().getHostString(),
+                                address().getPort()));
+            }
+            if (url.getScheme().startsWith("ws")) {
+                WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
+                        .webSocketUri(
+                                this + url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery()))
+                        .subprotocol("mqtt")
+                        .maxFramePayloadLength(MOST_PACKET_BYTES)
+                        .build();
+                channel.pipeline()
+                        .addLast(
+                                new HttpClientCodec(),
+                                new HttpObjectAggregator(MOST_HANDSHAKE_BYTES),
+                                new WebSocketClientProtocolHandler(config),
+                                new WebSocketBytes());
+            }
+        };
     }
 
     /** Without the login. */

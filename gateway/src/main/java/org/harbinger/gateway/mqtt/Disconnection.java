@@ -1,7 +1,5 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.mqtt3.exceptions.Mqtt3ConnAckException;
-import com.hivemq.client.mqtt.mqtt5.exceptions.Mqtt5ConnAckException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.security.cert.CertificateException;
@@ -21,12 +19,6 @@ record Disconnection(String text, boolean needsOperator) {
         List<Throwable> causes =
                 Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
         String detail = ProblemText.clean(String.valueOf(causes.getLast().getMessage()));
-        if (failure instanceof Mqtt5ConnAckException refusal) {
-            return refused(refusal.getMqttMessage().getReasonCode().name());
-        }
-        if (failure instanceof Mqtt3ConnAckException refusal) {
-            return refused(refusal.getMqttMessage().getReturnCode().name());
-        }
         if (causes.stream().anyMatch(CertificateException.class::isInstance)) {
             return new Disconnection(
                     "its certificate is not trusted for that name (" + detail
@@ -39,6 +31,11 @@ record Disconnection(String text, boolean needsOperator) {
                     false);
         }
         if (causes.stream().anyMatch(SSLException.class::isInstance)) {
+            // The JDK gives the peer's alert (RFC 8446, 6.2) only in its message.
+            if (detail.matches(".*Received fatal alert: (unknown_ca|.*certificate).*")) {
+                return new Disconnection(
+                        "it refuses the client's certificate (" + detail + "); check --mqtt-cert", true);
+            }
             return new Disconnection(
                     "TLS failed (" + detail + "); check the port, and whether it needs --mqtt-cert", false);
         }
@@ -52,16 +49,15 @@ record Disconnection(String text, boolean needsOperator) {
                 false);
     }
 
-    /** Both versions of the protocol use these names. */
-    private static Disconnection refused(String code) {
+    /** Takes the code of a CONNACK. Those of MQTT 5 start at 0x80, and those of 3.1.1 lie below. */
+    static Disconnection refused(int code) {
         return switch (code) {
-            case "BAD_USER_NAME_OR_PASSWORD", "NOT_AUTHORIZED" ->
+            case 4, 5, 0x86, 0x87 ->
                 new Disconnection("it refuses the login; check --mqtt-user and HARBINGER_MQTT_PASSWORD", true);
-            case "UNSUPPORTED_PROTOCOL_VERSION" ->
+            case 1, 0x84 ->
                 new Disconnection("it speaks another version of MQTT; set --mqtt-version to 3.1.1 or 5", true);
-            case "CLIENT_IDENTIFIER_NOT_VALID", "IDENTIFIER_REJECTED" ->
-                new Disconnection("it refuses the client's id; choose another with --client-id", true);
-            default -> new Disconnection("it refuses the connection with " + code, false);
+            case 2, 0x85 -> new Disconnection("it refuses the client's id; choose another with --client-id", true);
+            default -> new Disconnection("it refuses the connection with code " + code, false);
         };
     }
 }

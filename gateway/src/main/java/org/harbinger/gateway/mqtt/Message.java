@@ -1,21 +1,26 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.datatypes.MqttTopic;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A message from the broker.
  *
+ * @param body null if it was too long to keep
  * @param retained whether the broker had stored it, for any length of time, before we subscribed
+ * @param earliestMillis a wall-clock time at which the broker had not yet sent it
  * @param acknowledge lets the broker forget it; null at QoS 0, where it already has
  */
 record Message(
-        MqttTopic topic,
-        byte[] body,
+        String topic,
+        byte @Nullable [] body,
         boolean retained,
+        long earliestMillis,
         @Nullable Runnable acknowledge) {
+    /** An origin is kept with each reading that waits, and a topic may have 64 KiB. */
+    private static final int MOST_TOPIC_CHARS = 160;
+
     /** What the log calls it. */
     String origin() {
-        return "The message on " + topic;
+        return "The message on " + topic.substring(0, Math.min(topic.length(), MOST_TOPIC_CHARS));
     }
 }

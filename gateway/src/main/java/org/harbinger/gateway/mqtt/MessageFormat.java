@@ -90,7 +90,7 @@ public enum MessageFormat {
                 wrappersTime ? null : shortened(declared.timePath()),
                 shortened(declared.inServicePath()),
                 declared.inServiceValue(),
-                false);
+                wrappersTime || declared.measuresOnRequest());
     }
 
     private @Nullable JsonPointer shortened(@Nullable JsonPointer path) {

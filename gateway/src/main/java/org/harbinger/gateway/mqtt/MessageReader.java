@@ -1,6 +1,5 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Finds the device that a message is from, and what it says of each of that device's sensors. Thread-safe. */
 public final class MessageReader {
-    private static final int MOST_BYTES = 256 << 10;
+    static final int MOST_BYTES = 256 << 10;
 
     /** A sensor, and where its device's messages have its value. */
     public record Quantity(String sensor, ReplyFormat format) {}
@@ -50,16 +49,16 @@ public final class MessageReader {
         this.quantitiesOfDevice = quantitiesOfDevice;
     }
 
-    List<MqttTopicFilter> filters() {
+    List<String> filters() {
         return topics.stream().map(TopicPattern::filter).toList();
     }
 
     /** Tells {@code problems} of each part that cannot be used, in the words of {@link Unusable}, and still gives the others. */
     List<Sample> read(Message message, Consumer<String> problems) {
-        Optional<TopicPattern> pattern = topics.stream()
-                .filter(topic -> topic.filter().matches(message.topic()))
-                .findFirst();
-        if (message.body().length == 0) {
+        Optional<TopicPattern> pattern =
+                topics.stream().filter(topic -> topic.matches(message.topic())).findFirst();
+        byte[] body = message.body();
+        if (body != null && body.length == 0) {
             return List.of(); // It only clears a retained message.
         }
         try {
@@ -67,10 +66,10 @@ public final class MessageReader {
                 throw new Unusable(
                         "matches no --topic; the broker keeps each subscription that was ever made under this --client-id");
             }
-            if (message.body().length > MOST_BYTES) {
+            if (body == null || body.length > MOST_BYTES) {
                 throw new Unusable("has over " + MOST_BYTES + " bytes");
             }
-            JsonNode root = Payload.parse(message.body());
+            JsonNode root = Payload.parse(body);
             String device = pattern.get().idIn(message.topic()).orElseGet(() -> JsonValues.id(root.at(idPath)));
             if (device.isEmpty()) {
                 throw new Unusable(
@@ -119,11 +118,23 @@ public final class MessageReader {
     }
 
     private static Sample sampleOf(String sensor, Payload payload, OptionalLong wrapperMillis) throws Unusable {
+        double value = payload.value();
+        long ageMillis = payload.ageMillis().orElse(0);
+        OptionalLong takenMillis = payload.takenMillis();
+        if (!payload.unreadTimes().stream()
+                .allMatch(time -> wrapperMillis.isPresent() && JsonValues.isFromUnsetClock(time))) {
+            throw new Unusable(
+                    "has a time that is no Unix time or RFC 3339 time with an offset; if each value is sent as it is measured, give --measures-on-request");
+        }
+        if (takenMillis.isEmpty()) {
+            return new Sample(sensor, value, wrapperMillis, ageMillis);
+        }
+        // An age counts back from the sending, and the payload's own time is that of the measurement.
         return new Sample(
                 sensor,
-                payload.value(),
-                LongStream.concat(payload.takenMillis().stream(), wrapperMillis.stream())
+                value,
+                LongStream.concat(takenMillis.stream(), wrapperMillis.stream().map(sent -> sent - ageMillis))
                         .min(),
-                payload.ageMillis().orElse(0));
+                0);
     }
 }

@@ -1,43 +1,41 @@
 package org.harbinger.gateway.mqtt;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.Subscription.Delivery;
 import org.harbinger.gateway.push.PushQueue;
 import org.harbinger.gateway.push.Uploader;
-import org.harbinger.protocol.Stalls;
 import org.harbinger.runtime.Clock;
 
 /**
  * Pushes the readings in a broker's messages, and acknowledges each message only once they are saved or refused for good.
  *
  * <p>A message in a durable session may have waited at the broker for hours, and MQTT does not say for how long. So only messages with a
- * time of their own are taken from it. Those without one are taken from a second, live subscription, and dated as they arrive.
+ * time of their own are taken from it. Those without one are taken from a second, live subscription, and dated by {@link Pings}.
  */
 public final class MqttBridge implements AutoCloseable {
     private final MessageReader reader;
     private final Uploader uploader;
+    private final Clock clock;
     private final PushQueue queue;
     private final ArrivalTimes arrivals;
     private final List<Subscription> subscriptions = new ArrayList<>();
-    private final ScheduledExecutorService ticker =
-            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("arrivals", true));
+    private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final Thread saver;
 
     public MqttBridge(MessageReader reader, Uploader uploader, Clock clock) {
         this.reader = reader;
         this.uploader = uploader;
+        this.clock = clock;
         this.queue = new PushQueue(uploader);
         this.arrivals = new ArrivalTimes(clock);
-        ticker.scheduleWithFixedDelay(arrivals::tick, 0, Stalls.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+        // A broker sends its backlog before it confirms a subscription, so saving cannot wait for that.
+        this.saver = Thread.ofPlatform().daemon().name("pushes").start(this::save);
     }
 
     /**
@@ -47,23 +45,57 @@ public final class MqttBridge implements AutoCloseable {
      * @throws IOException if the broker turns it away
      */
     public void connect(Broker broker, String clientId, boolean mayBeUndated) throws IOException, InterruptedException {
-        subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), this::takeDated));
+        subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(), clock));
         if (mayBeUndated) {
-            subscribe(new Subscription(broker, clientId + "-live", Delivery.LIVE, reader.filters(), this::takeUndated));
+            subscribe(new Subscription(
+                    broker, clientId + "-live", Delivery.LIVE, reader.filters(), this::takeUndated, clock));
         }
     }
 
-    /** As {@link PushQueue#run}. */
-    public void run() throws InterruptedException {
-        queue.run();
+    /** Blocks until this thread is interrupted, or throws as {@link PushQueue#run} does. */
+    public void run() throws IOException, InterruptedException {
+        await(stopped);
+    }
+
+    private void save() {
+        try {
+            queue.run();
+        } catch (InterruptedException | RuntimeException | Error why) {
+            stopped.completeExceptionally(why);
+        }
     }
 
     private void subscribe(Subscription subscription) throws IOException, InterruptedException {
         subscriptions.add(subscription);
+        await(CompletableFuture.anyOf(subscription.subscribed(), stopped));
+    }
+
+    private static void await(CompletableFuture<?> event) throws IOException, InterruptedException {
         try {
-            subscription.subscribed().get();
-        } catch (ExecutionException refused) {
-            throw (IOException) Objects.requireNonNull(refused.getCause());
+            event.get();
+        } catch (ExecutionException failure) {
+            switch (failure.getCause()) {
+                case IOException byBroker -> throw byBroker;
+                case RuntimeException byCluster -> throw byCluster;
+                case null, default -> throw new IllegalStateException(failure);
+            }
+        }
+    }
+
+    private final class Dated implements Subscription.Receiver {
+        @Override
+        public void take(Message message) {
+            takeDated(message);
+        }
+
+        @Override
+        public boolean hasRoom() {
+            return queue.hasRoom();
+        }
+
+        @Override
+        public void expectRepeats() {
+            queue.makeRoomForRepeats();
         }
     }
 
@@ -88,7 +120,7 @@ public final class MqttBridge implements AutoCloseable {
         // The durable subscription gets the same message, and reports what is wrong with it.
         for (Sample sample : reader.read(message, _ -> {})) {
             if (sample.sentMillis().isEmpty() && !message.retained()) {
-                queue.add(entryOf(sample, arrivals.dateMillis(sample.sensor()), message.origin()));
+                queue.add(entryOf(sample, arrivals.dateMillis(sample.sensor(), message), message.origin()));
             }
         }
     }
@@ -101,6 +133,6 @@ public final class MqttBridge implements AutoCloseable {
     @Override
     public void close() {
         subscriptions.forEach(Subscription::close);
-        ticker.shutdown();
+        saver.interrupt();
     }
 }

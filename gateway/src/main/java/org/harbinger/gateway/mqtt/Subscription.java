@@ -1,84 +1,80 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.MqttClientBuilder;
-import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
-import com.hivemq.client.mqtt.datatypes.MqttQos;
-import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
-import com.hivemq.client.mqtt.lifecycle.MqttClientDisconnectedContext;
-import com.hivemq.client.mqtt.mqtt3.Mqtt3AsyncClient;
-import com.hivemq.client.mqtt.mqtt3.Mqtt3ClientBuilder;
-import com.hivemq.client.mqtt.mqtt5.Mqtt5AsyncClient;
-import com.hivemq.client.mqtt.mqtt5.Mqtt5ClientBuilder;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import org.harbinger.runtime.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One connection to a broker with its subscriptions, both of which it makes again for as long as it is open. */
+/** One connection to a broker with its subscriptions, both of which it makes again for as long as it is open. It has a thread of its own. */
 final class Subscription implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
-
-    /** A connection that is silent for twice this long is given up, which bounds how late the network can deliver a message. */
-    private static final int KEEP_ALIVE_SECONDS = 5;
-
     private static final int LONGEST_RETRY_SECONDS = 5;
-    private static final long SESSION_SECONDS = TimeUnit.DAYS.toSeconds(7);
-
-    /** How many messages may be unacknowledged. MQTT 3.1.1 cannot ask for this, and the broker then chooses. */
-    private static final int WINDOW_MESSAGES = 20_000;
+    private static final int LEAST_FAILURE_CODE = 0x80;
 
     /** What the broker does with messages while we cannot take them. */
     enum Delivery {
         /** It keeps each until it is acknowledged, through restarts of the bridge. */
-        DURABLE(MqttQos.AT_LEAST_ONCE),
-        /** It drops them, so whatever arrives has just been published. */
-        LIVE(MqttQos.AT_MOST_ONCE);
+        DURABLE,
+        /** It drops them, so whatever it sends has just been published. */
+        LIVE
+    }
 
-        private final MqttQos qos;
+    /** Takes the messages. It must not block. */
+    interface Receiver {
+        void take(Message message);
 
-        Delivery(MqttQos qos) {
-            this.qos = qos;
+        /** Nothing more is read while this is false. */
+        default boolean hasRoom() {
+            return true;
         }
+
+        /** The broker is about to send again each message that was not acknowledged. */
+        default void expectRepeats() {}
     }
 
     private final Broker broker;
     private final String clientId;
-    private final Delivery delivery;
+    private final boolean durable;
+    private final List<String> filters;
+    private final Receiver receiver;
+    private final Clock clock;
+    private final Consumer<Channel> transport;
+    private final EventLoopGroup loop;
     private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
-    private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    private volatile String lastProblem = "";
+    private final BitSet granted = new BitSet();
+    private String lastProblem = "";
+    private int retrySeconds;
 
-    /** {@code receiver} must not block. */
     Subscription(
-            Broker broker,
-            String clientId,
-            Delivery delivery,
-            List<MqttTopicFilter> filters,
-            Consumer<Message> receiver)
+            Broker broker, String clientId, Delivery delivery, List<String> filters, Receiver receiver, Clock clock)
             throws IOException {
         this.broker = broker;
         this.clientId = clientId;
-        this.delivery = delivery;
-        MqttClientBuilder client = broker.newClient()
-                .identifier(clientId)
-                .addConnectedListener(_ -> connected())
-                .addDisconnectedListener(this::disconnected);
-        Function<MqttTopicFilter, CompletableFuture<?>> subscribe = broker.version5()
-                ? open(loggedIn(client.useMqttVersion5()), receiver)
-                : open(loggedIn(client.useMqttVersion3()), receiver);
-        CompletableFuture.allOf(filters.stream()
-                        .map(filter -> subscribe.apply(filter).whenComplete((_, failure) -> {
-                            if (failure != null) {
-                                fail("it does not let this login subscribe to " + filter);
-                            }
-                        }))
-                        .toArray(CompletableFuture[]::new))
-                .thenRun(() -> subscribed.complete(null));
+        this.durable = delivery == Delivery.DURABLE;
+        this.filters = filters;
+        this.receiver = receiver;
+        this.clock = clock;
+        this.transport = broker.transport();
+        this.loop =
+                new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("mqtt", true), NioIoHandler.newFactory());
+        loop.execute(this::connect);
     }
 
     /** Completes once the broker has granted every subscription. Fails with an {@link IOException} if it never will. */
@@ -86,94 +82,99 @@ final class Subscription implements AutoCloseable {
         return subscribed;
     }
 
-    /** The library has separate types for each version of the protocol. This and its twin give the way to subscribe. */
-    private Function<MqttTopicFilter, CompletableFuture<?>> open(Mqtt5AsyncClient client, Consumer<Message> receiver) {
-        // First, since a session's waiting messages follow the connection at once, and would be acknowledged unseen.
-        client.publishes(
-                MqttGlobalPublishFilter.ALL,
-                message -> receiver.accept(new Message(
-                        message.getTopic(),
-                        message.getPayloadAsBytes(),
-                        message.isRetain(),
-                        message.getQos() == MqttQos.AT_MOST_ONCE ? null : message::acknowledge)),
-                true);
-        client.connectWith()
-                .cleanStart(delivery == Delivery.LIVE)
-                .sessionExpiryInterval(delivery == Delivery.LIVE ? 0 : SESSION_SECONDS)
-                .keepAlive(KEEP_ALIVE_SECONDS)
-                .restrictions()
-                .receiveMaximum(WINDOW_MESSAGES)
-                .applyRestrictions()
-                .send();
-        closed.thenRun(client::disconnect);
-        return filter ->
-                client.subscribeWith().topicFilter(filter).qos(delivery.qos).send();
+    private void connect() {
+        Connection connection = new Connection(this, broker, receiver, clock);
+        ChannelFuture connecting = new Bootstrap()
+                .group(loop)
+                .channel(NioSocketChannel.class)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        // First, so that each byte of a long packet is a sign of life.
+                        channel.pipeline().addLast(new IdleStateHandler(Connection.SILENCE_SECONDS, 0, 0));
+                        transport.accept(channel);
+                        channel.pipeline()
+                                .addLast(
+                                        new FlushConsolidationHandler(
+                                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true),
+                                        new PacketDecoder(),
+                                        connection);
+                    }
+                })
+                .connect(broker.address());
+        connecting.addListener(attempt -> {
+            if (!attempt.isSuccess()) {
+                connection.fail(connecting.channel(), attempt.cause());
+            }
+        });
     }
 
-    private Function<MqttTopicFilter, CompletableFuture<?>> open(Mqtt3AsyncClient client, Consumer<Message> receiver) {
-        client.publishes(
-                MqttGlobalPublishFilter.ALL,
-                message -> receiver.accept(new Message(
-                        message.getTopic(),
-                        message.getPayloadAsBytes(),
-                        message.isRetain(),
-                        message.getQos() == MqttQos.AT_MOST_ONCE ? null : message::acknowledge)),
-                true);
-        client.connectWith()
-                .cleanSession(delivery == Delivery.LIVE)
-                .keepAlive(KEEP_ALIVE_SECONDS)
-                .send();
-        closed.thenRun(client::disconnect);
-        return filter ->
-                client.subscribeWith().topicFilter(filter).qos(delivery.qos).send();
+    ByteBuf greeting() {
+        return Packets.connect(broker, clientId, durable);
     }
 
-    private Mqtt5AsyncClient loggedIn(Mqtt5ClientBuilder client) {
-        return (broker.user().isEmpty()
-                        ? client
-                        : client.simpleAuth()
-                                .username(broker.user())
-                                .password(password())
-                                .applySimpleAuth())
-                .buildAsync();
-    }
-
-    private Mqtt3AsyncClient loggedIn(Mqtt3ClientBuilder client) {
-        return (broker.user().isEmpty()
-                        ? client
-                        : client.simpleAuth()
-                                .username(broker.user())
-                                .password(password())
-                                .applySimpleAuth())
-                .buildAsync();
-    }
-
-    private byte[] password() {
-        return broker.password().getBytes(StandardCharsets.UTF_8);
-    }
-
-    private void connected() {
+    void connected(Channel channel, boolean sessionPresent) {
         lastProblem = "";
+        retrySeconds = 0;
         LOG.info("Connected to {} as {}", broker, clientId);
+        if (sessionPresent) {
+            receiver.expectRepeats();
+        } else {
+            granted.clear();
+        }
+        for (int i = granted.nextClearBit(0); i < filters.size(); i = granted.nextClearBit(i + 1)) {
+            subscribe(channel, i);
+        }
+    }
+
+    private void subscribe(Channel channel, int index) {
+        channel.writeAndFlush(Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0));
+    }
+
+    void answered(Channel channel, int packetId, int code) {
+        int index = packetId - 1;
+        String filter = filters.get(index);
+        if (code < LEAST_FAILURE_CODE) {
+            if (durable && code == 0) {
+                LOG.warn(
+                        "{} grants only QoS 0 for {}, so it keeps no messages while the bridge is down",
+                        broker,
+                        filter);
+            }
+            granted.set(index);
+            if (granted.cardinality() == filters.size()) {
+                subscribed.complete(null);
+            }
+            return;
+        }
+        String why = "it does not let this login subscribe to " + filter;
+        if (subscribed.isDone()) {
+            warn("No subscription at", why);
+            loop.schedule(() -> subscribe(channel, index), LONGEST_RETRY_SECONDS, TimeUnit.SECONDS);
+        } else {
+            fail(why);
+        }
     }
 
     /** A mistake in the options ends the start. Once they have worked, any trouble is taken to be the broker's, and to pass. */
-    private void disconnected(MqttClientDisconnectedContext context) {
-        if (closed.isDone()) {
+    void disconnected(Disconnection why) {
+        if (loop.isShuttingDown()) {
             return;
         }
-        Disconnection why = Disconnection.of(
-                context.getCause(), context.getClientConfig().getState().isConnected(), broker);
         if (why.needsOperator() && !subscribed.isDone()) {
             fail(why.text());
             return;
         }
-        if (!why.text().equals(lastProblem)) {
-            LOG.warn("No connection to {}, and will keep trying: {}", broker, why.text());
+        warn("No connection to", why.text());
+        retrySeconds = Math.min(retrySeconds + 1, LONGEST_RETRY_SECONDS);
+        loop.schedule(this::connect, retrySeconds, TimeUnit.SECONDS);
+    }
+
+    private void warn(String lack, String why) {
+        if (!why.equals(lastProblem)) {
+            LOG.warn("{} {}, and will keep trying: {}", lack, broker, why);
         }
-        lastProblem = why.text();
-        int seconds = Math.min(context.getReconnector().getAttempts() + 1, LONGEST_RETRY_SECONDS);
-        context.getReconnector().reconnect(true).delay(seconds, TimeUnit.SECONDS);
+        lastProblem = why;
     }
 
     private void fail(String why) {
@@ -182,6 +183,6 @@ final class Subscription implements AutoCloseable {
 
     @Override
     public void close() {
-        closed.complete(null);
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(LONGEST_RETRY_SECONDS, TimeUnit.SECONDS);
     }
 }

@@ -1,7 +1,5 @@
 package org.harbinger.gateway.mqtt;
 
-import com.hivemq.client.mqtt.datatypes.MqttTopic;
-import com.hivemq.client.mqtt.datatypes.MqttTopicFilter;
 import java.util.List;
 import java.util.Optional;
 
@@ -9,7 +7,8 @@ import java.util.Optional;
 public final class TopicPattern {
     private static final String ID = "{id}";
 
-    private final MqttTopicFilter filter;
+    private final String filter;
+    private final List<String> levels;
     private final int idLevel;
 
     /** Throws an {@link IllegalArgumentException} for the operator. */
@@ -18,22 +17,39 @@ public final class TopicPattern {
             throw new IllegalArgumentException(
                     "--topic cannot be a shared subscription; give each bridge topics of its own");
         }
-        try {
-            filter = MqttTopicFilter.of(text.replace(ID, "+"));
-        } catch (IllegalArgumentException malformed) {
+        filter = text.replace(ID, "+");
+        if (filter.isEmpty() || !filter.matches("((\\+|[^/+#]*)/)*([+#]|[^/+#]*)")) {
             throw new IllegalArgumentException(
-                    "--topic must be like docks/{id}/bikes or docks/#, where +, # and {id} each fill a whole level",
-                    malformed);
+                    "--topic must be like docks/{id}/bikes or docks/#, where +, # and {id} each fill a whole level");
         }
-        idLevel = List.of(text.split("/", -1)).indexOf(ID);
+        levels = levelsOf(filter);
+        idLevel = levelsOf(text).indexOf(ID);
     }
 
-    MqttTopicFilter filter() {
+    String filter() {
         return filter;
     }
 
+    boolean matches(String topic) {
+        List<String> given = levelsOf(topic);
+        for (int i = 0; i < levels.size(); i++) {
+            String level = levels.get(i);
+            if (level.equals("#")) {
+                return true;
+            }
+            if (i == given.size() || !(level.equals("+") || level.equals(given.get(i)))) {
+                return false;
+            }
+        }
+        return given.size() == levels.size();
+    }
+
     /** For a topic that matches. */
-    Optional<String> idIn(MqttTopic topic) {
-        return idLevel < 0 ? Optional.empty() : Optional.of(topic.getLevels().get(idLevel));
+    Optional<String> idIn(String topic) {
+        return idLevel < 0 ? Optional.empty() : Optional.of(levelsOf(topic).get(idLevel));
+    }
+
+    private static List<String> levelsOf(String topic) {
+        return List.of(topic.split("/", -1));
     }
 }

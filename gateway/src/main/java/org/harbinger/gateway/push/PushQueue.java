@@ -12,20 +12,41 @@ public final class PushQueue {
     /** About 50 MB. */
     static final int MOST_UNCONFIRMED = 200_000;
 
-    private record Confirmed(List<Uploader.Entry> entries, Runnable confirm) {}
+    /** Counts readings and confirmations alike. About 40 MB. */
+    static final int MOST_CONFIRMED = 200_000;
+
+    private record Confirmed(List<Uploader.Entry> entries, Runnable confirm) {
+        int weight() {
+            return 1 + entries.size();
+        }
+    }
 
     private final Uploader uploader;
     private final ArrayDeque<Confirmed> confirmed = new ArrayDeque<>();
     private final ArrayDeque<Uploader.Entry> unconfirmed = new ArrayDeque<>();
+    private int confirmedWeight;
 
     public PushQueue(Uploader uploader) {
         this.uploader = uploader;
     }
 
-    /** Runs {@code confirm} once the entries are saved or refused. These are never dropped, so their source must bound them. */
+    /** Runs {@code confirm} once the entries are saved or refused. Their source must hold back unless {@link #hasRoom}. */
     public synchronized void add(List<Uploader.Entry> entries, Runnable confirm) {
         confirmed.add(new Confirmed(entries, confirm));
+        confirmedWeight += confirmed.getLast().weight();
         notifyAll();
+    }
+
+    public synchronized boolean hasRoom() {
+        return confirmedWeight < MOST_CONFIRMED;
+    }
+
+    /** Call it when the source will add again all that it has no confirmation for. While there is room, the first copies stay too. */
+    public synchronized void makeRoomForRepeats() {
+        if (confirmedWeight > MOST_CONFIRMED / 2) {
+            confirmed.clear();
+            confirmedWeight = 0;
+        }
     }
 
     /** For a source that cannot be held back. If the queue is full, the oldest such reading gives way. */
@@ -54,6 +75,7 @@ public final class PushQueue {
             }
             while (!confirmed.isEmpty() && batch.size() < Uploader.BATCH_READINGS) {
                 Confirmed next = confirmed.remove();
+                confirmedWeight -= next.weight();
                 batch.addAll(next.entries);
                 confirmations.add(next.confirm);
             }

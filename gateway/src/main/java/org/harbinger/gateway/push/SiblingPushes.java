@@ -18,13 +18,11 @@ public final class SiblingPushes implements Consumer<PushedReading> {
     private final AtomicBoolean warned = new AtomicBoolean();
     private volatile @Nullable PushQueue queue;
 
-    /** {@code uploader} is null if the gateway has no key. */
-    public SiblingPushes(@Nullable Uploader uploader) {
-        if (uploader != null) {
-            PushQueue made = new PushQueue(uploader);
-            queue = made;
-            Thread.ofPlatform().daemon().name("pushes").start(() -> drain(made));
-        }
+    /** Call it once, if the gateway has a key. */
+    public void start(Uploader uploader) {
+        PushQueue made = new PushQueue(uploader);
+        queue = made;
+        Thread.ofPlatform().daemon().name("pushes").start(() -> drain(made));
     }
 
     @Override

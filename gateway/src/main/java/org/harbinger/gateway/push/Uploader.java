@@ -21,6 +21,11 @@ public final class Uploader {
     /** A server sends on a request of this size at once, and a larger one would save nothing. */
     public static final int BATCH_READINGS = 5_000;
 
+    /** About 8 kB. Batches start at this size, and then have what the link carries in {@link #BATCH_NANOS}. */
+    private static final int LEAST_BATCH_READINGS = 100;
+
+    private static final long BATCH_NANOS = 2_000_000_000L;
+
     private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
@@ -34,6 +39,8 @@ public final class Uploader {
 
     private final Destination cluster;
     private final ProblemLog problems;
+    private final Clock clock;
+    private volatile int batchReadings = LEAST_BATCH_READINGS;
     private long newest;
     private long known;
     private long refused;
@@ -45,12 +52,13 @@ public final class Uploader {
 
     public Uploader(Destination cluster, Clock clock, Consumer<String> warnings) {
         this.cluster = cluster;
+        this.clock = clock;
         this.problems = new ProblemLog(clock, warnings);
     }
 
     /** Waits until the cluster answers, so that a wrong key shows at the start. Throws as {@link #save} does. */
     public void awaitCluster() throws InterruptedException {
-        var _ = pushUntilAnswered(List.of());
+        var _ = saveSome(List.of());
     }
 
     /**
@@ -59,15 +67,8 @@ public final class Uploader {
      * @throws Refusal if the cluster does not accept the key, which only the operator can put right
      */
     public void save(List<Entry> entries) throws InterruptedException {
-        for (int from = 0; from < entries.size(); from += BATCH_READINGS) {
-            List<Entry> batch = entries.subList(from, Math.min(entries.size(), from + BATCH_READINGS));
-            BulkReport report =
-                    pushUntilAnswered(batch.stream().map(Entry::reading).toList());
-            for (BulkReport.RefusedLine line : report.refused()) {
-                Entry entry = batch.get(line.line() - 1);
-                refuse(entry.origin, "was refused for sensor " + entry.reading.id() + ": " + line.detail());
-            }
-            count(report);
+        for (int from = 0; from < entries.size(); ) {
+            from += saveSome(entries.subList(from, entries.size()));
         }
     }
 
@@ -77,29 +78,52 @@ public final class Uploader {
         problems.add(origin, why);
     }
 
-    private BulkReport pushUntilAnswered(List<PushedReading> readings) throws InterruptedException {
+    /** Saves as many of the first entries as the link carries in good time, and gives their number. */
+    private int saveSome(List<Entry> entries) throws InterruptedException {
         for (String lastFailure = ""; ; Thread.sleep(RETRY_PAUSE)) {
+            List<Entry> batch = entries.subList(0, Math.min(entries.size(), batchReadings));
+            long startNanos = clock.monotonicNanos();
+            String cause;
             try {
-                BulkReport report = cluster.push(readings).get();
-                if (!lastFailure.isEmpty()) {
-                    LOG.info("The cluster takes readings again");
+                BulkReport report = cluster.push(
+                                batch.stream().map(Entry::reading).toList())
+                        .get();
+                if (report.refused().stream().noneMatch(line -> line.detail().equals(PushedReading.CLUSTER_IS_EMPTY))) {
+                    if (!lastFailure.isEmpty()) {
+                        LOG.info("The cluster takes readings again");
+                    }
+                    count(batch, report);
+                    return batch.size();
                 }
-                return report;
+                cause = "the cluster is empty; restore its backup, or register the sensors";
             } catch (ExecutionException failure) {
                 if (failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAUTHORIZED) {
                     throw refusal;
                 }
-                String cause = String.valueOf(
+                cause = String.valueOf(
                         Objects.requireNonNull(failure.getCause()).getMessage());
-                if (!cause.equals(lastFailure)) {
-                    LOG.warn("Cannot save readings, and will keep trying: {}", cause);
-                }
-                lastFailure = cause;
+            } finally {
+                resize(batch.size(), clock.monotonicNanos() - startNanos);
             }
+            if (!cause.equals(lastFailure)) {
+                LOG.warn("Cannot save readings, and will keep trying: {}", cause);
+            }
+            lastFailure = cause;
         }
     }
 
-    private synchronized void count(BulkReport report) {
+    private synchronized void resize(int sentReadings, long tookNanos) {
+        long fitting = sentReadings * BATCH_NANOS / Math.max(1, tookNanos);
+        // A small batch that was quick says nothing against a large one.
+        long next = tookNanos > BATCH_NANOS ? fitting : Math.max(batchReadings, fitting);
+        batchReadings = Math.clamp(next, LEAST_BATCH_READINGS, BATCH_READINGS);
+    }
+
+    private synchronized void count(List<Entry> batch, BulkReport report) {
+        for (BulkReport.RefusedLine line : report.refused()) {
+            Entry entry = batch.get(line.line() - 1);
+            refuse(entry.origin, "was refused for sensor " + entry.reading.id() + ": " + line.detail());
+        }
         if (newest == 0 && report.created() > 0) {
             LOG.info("Saved the first readings");
         }

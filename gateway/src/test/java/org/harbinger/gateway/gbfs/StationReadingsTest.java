@@ -100,6 +100,22 @@ class StationReadingsTest {
                         "Station 4 has neither true nor false in is_renting");
     }
 
+    @Test
+    void anOlderReportInANewerCopyReplacesNothing() throws FeedException {
+        read(NOW - 10, open(1, 0, NOW - 10));
+
+        assertThat(read(NOW - 5, open(1, 12, NOW - 280))).isEmpty();
+        read(NOW - 3, closed(1));
+        assertThat(read(NOW, open(1, 12, NOW - 280))).isEmpty();
+    }
+
+    @Test
+    void reportsInAnEasternZoneDoNotMakeASilentStationFresh() {
+        assertThatThrownBy(() ->
+                        read(NOW, open(1, 5, NOW + 7200) + "," + open(2, 5, NOW + 7100) + "," + open(3, 5, NOW - 60)))
+                .hasMessageContaining("time zone");
+    }
+
     private static String open(int id, int bikes, long reported) {
         return "{'station_id': %d, 'num_bikes_available': %d, 'last_reported': %d}".formatted(id, bikes, reported);
     }

@@ -2,11 +2,11 @@ package org.harbinger.gateway.mqtt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.hivemq.client.mqtt.datatypes.MqttTopic;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.SetClock;
@@ -71,6 +71,42 @@ class MessageReaderTest {
         assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", "{'deviceInfo': {'devEui': '01'}, 'fPort': 0}"))
                 .isEmpty();
         assertThat(problems).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2027-01-15T09:00:00+0100",
+        "2027-01-15 09:00:00+01",
+        "2027-01-15 13:30:00 +0530",
+        "2027-01-15t08:00:00z"
+    })
+    void readsEachSpellingOfAnOffset(String time) {
+        assertThat(read(MessageFormat.JSON, "/level", "", "{'id': 'a', 'level': 7, 'time': '" + time + "'}"))
+                .containsExactly(new Sample("a", 7, EIGHT, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2027-01-15T08:00:00", "15/01/2027 08:00", "86400", "1970-01-02T00:00:00Z"})
+    void aTimeThatCannotBeReadIsNotNow(String time) {
+        assertThat(read(MessageFormat.JSON, "/level", "", "{'id': 'a', 'level': 7, 'time': '" + time + "'}"))
+                .isEmpty();
+        assertThat(problems).singleElement().asString().contains("has a time that is no");
+    }
+
+    @Test
+    void anAgeIsNotTakenOffTheTimeOfMeasurement() {
+        assertThat(read(MessageFormat.JSON, "", "", "{'id': 'a', 'value': 7, 'time': 1800000000, 'age': 60}"))
+                .containsExactly(new Sample("a", 7, EIGHT, 0));
+    }
+
+    @Test
+    void anUnsetClockGivesWayToTheNetworkServers() {
+        assertThat(read(
+                        MessageFormat.CHIRPSTACK,
+                        "/level",
+                        "",
+                        CHIRPSTACK.replace("2027-01-15T08:00:00.000123", "1980-01-06T00:00:00")))
+                .containsExactly(new Sample("0101", 1.3, OptionalLong.of(SetClock.START_MILLIS + 200), 0));
     }
 
     @Test
@@ -142,8 +178,7 @@ class MessageReaderTest {
         "{id}/#, 7"
     })
     void aFilterMatchesWhatABrokerWouldSend(String filter, String topic) {
-        assertThat(new TopicPattern(filter).filter().matches(MqttTopic.of(topic)))
-                .isTrue();
+        assertThat(new TopicPattern(filter).matches(topic)).isTrue();
     }
 
     @ParameterizedTest
@@ -171,15 +206,16 @@ class MessageReaderTest {
         SetClock clock = new SetClock();
         ArrivalTimes arrivals = new ArrivalTimes(clock);
         long start = clock.wallMillis();
+        Pings pings = new Pings(start);
+        Function<String, Long> dateOf = sensor ->
+                arrivals.dateMillis(sensor, new Message("any", new byte[0], false, pings.earliestMillis(), null));
 
-        assertThat(Stream.of("a", "a", "b").map(arrivals::dateMillis)).containsExactly(start, start + 1, start);
+        assertThat(Stream.of("a", "a", "b").map(dateOf)).containsExactly(start, start + 1, start);
         clock.advance(3_600_000);
-        assertThat(arrivals.dateMillis("a")).isEqualTo(start + 2);
-        for (int second = 0; second < 20; second++) {
-            clock.advance(1000);
-            arrivals.tick();
-        }
-        assertThat(arrivals.dateMillis("a")).isEqualTo(clock.wallMillis());
+        assertThat(dateOf.apply("a")).isEqualTo(start + 2);
+        pings.sent(clock.wallMillis());
+        pings.answered();
+        assertThat(dateOf.apply("a")).isEqualTo(clock.wallMillis());
     }
 
     private List<Sample> read(MessageFormat format, String valuePath, String timePath, String body) {
@@ -193,6 +229,6 @@ class MessageReaderTest {
     }
 
     private static Message message(String topic, String body) {
-        return new Message(MqttTopic.of(topic), body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), false, null);
+        return new Message(topic, body.replace('\'', '"').getBytes(StandardCharsets.UTF_8), false, 0, null);
     }
 }

@@ -63,7 +63,8 @@ class PushQueueTest {
         queue.saveNext();
 
         assertThat(events)
-                .containsExactly("The oldest readings are dropped, since 200000 wait for the cluster", "from s5");
+                .containsExactly(
+                        "The oldest readings are dropped, since 200000 wait for the cluster", "from s5", "from s105");
     }
 
     @Test
@@ -77,6 +78,76 @@ class PushQueueTest {
         assertThat(events)
                 .hasSize(2 * (ProblemLog.MOST_A_MINUTE + 1))
                 .containsOnlyOnce("Station?0 is bad", "Station?119 is bad");
+    }
+
+    @Test
+    void batchesShrinkToWhatAThinLinkCarries() throws InterruptedException {
+        List<Integer> sizes = new ArrayList<>();
+        PushQueue queue = queueTo(readings -> {
+            clock.advance(sizes.isEmpty() ? 0 : 10L * readings.size());
+            sizes.add(readings.size());
+            return sizes.size() == 2
+                    ? CompletableFuture.failedFuture(
+                            new Refusal(Refusal.Code.UNAVAILABLE, "no server answered in time"))
+                    : CompletableFuture.completedFuture(new BulkReport(readings.size(), 0, 0, List.of()));
+        });
+        IntStream.range(0, 5000).forEach(n -> queue.add(entry(n)));
+
+        queue.saveNext();
+
+        assertThat(sizes).startsWith(100, 4900, 200, 200).hasSize(27);
+    }
+
+    @Test
+    void aClusterThatAwaitsItsRestoreConfirmsNothing() throws InterruptedException {
+        var empty = new BulkReport.RefusedLine(1, "s1", "id", PushedReading.CLUSTER_IS_EMPTY);
+        PushQueue queue = queueTo(_ -> {
+            events.add("push");
+            return CompletableFuture.completedFuture(
+                    events.size() == 1 ? new BulkReport(0, 0, 0, List.of(empty)) : new BulkReport(1, 0, 0, List.of()));
+        });
+        queue.add(List.of(entry(1)), () -> events.add("confirmed"));
+
+        queue.saveNext();
+
+        assertThat(events).containsExactly("push", "push", "confirmed");
+    }
+
+    @Test
+    void aFullQueueHoldsItsSourceBackUntilItDrainsOrTheSourceStartsAgain() throws InterruptedException {
+        PushQueue queue = queueTo(
+                readings -> CompletableFuture.completedFuture(new BulkReport(readings.size(), 0, 0, List.of())));
+        IntStream.range(0, PushQueue.MOST_CONFIRMED / 2).forEach(n -> queue.add(List.of(entry(n)), () -> {}));
+        assertThat(queue.hasRoom()).isFalse();
+        queue.saveNext();
+        assertThat(queue.hasRoom()).isTrue();
+
+        IntStream.range(0, Uploader.BATCH_READINGS).forEach(n -> queue.add(List.of(entry(n)), () -> {}));
+        assertThat(queue.hasRoom()).isFalse();
+        queue.makeRoomForRepeats();
+        assertThat(queue.hasRoom()).isTrue();
+    }
+
+    @Test
+    void aClockThatIsAheadOfTheClustersMakesNoReadingFresher() {
+        List<PushedReading> pushed = new ArrayList<>();
+        ClusterDates dates = new ClusterDates(
+                readings -> {
+                    pushed.addAll(readings);
+                    return CompletableFuture.completedFuture(new BulkReport(1, 0, 0, List.of()));
+                },
+                () -> CompletableFuture.completedFuture(SetClock.START_MILLIS),
+                clock::wallMillis);
+
+        for (long stepMillis : List.of(400, 600_000)) {
+            clock.advance(stepMillis);
+            dates.push(List.of(PushedReading.of("s", 1, clock.wallMillis() - 610_000)))
+                    .join();
+        }
+
+        assertThat(pushed)
+                .map(reading -> SetClock.START_MILLIS - reading.takenAtMillis())
+                .containsExactly(609_600L, 610_000L);
     }
 
     private PushQueue queueTo(Uploader.Destination cluster) {

@@ -1,0 +1,47 @@
+package org.harbinger.gateway.mqtt;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.harbinger.gateway.SetClock;
+import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("fast")
+class ConnectionPartsTest {
+    @Test
+    void onlyTheStartOfAPacketOf128MibIsKept() {
+        EmbeddedChannel channel = new EmbeddedChannel(new PacketDecoder());
+        for (int next : new int[] {0x32, 0x80, 0x80, 0x80, 0x40}) {
+            channel.writeInbound(Unpooled.buffer().writeByte(next));
+        }
+        byte[] mebibyte = new byte[1 << 20];
+        for (int i = 0; i < 128; i++) {
+            channel.writeInbound(Unpooled.wrappedBuffer(mebibyte));
+        }
+        channel.writeInbound(Packets.bare(Packets.PINGRESP));
+
+        Packet large = channel.readInbound();
+        assertThat(large.cut()).isTrue();
+        assertThat(large.body().capacity()).isEqualTo(512 << 10);
+        assertThat(channel.<Packet>readInbound().header()).isEqualTo(0xd0);
+    }
+
+    @Test
+    void aMessageWithNoTimeIsDatedByTheLastPingThatWasAnsweredBeforeIt() {
+        SetClock clock = new SetClock();
+        Pings pings = new Pings(clock.wallMillis());
+        for (int second = 0; second < 80; second++) {
+            clock.advance(1000);
+            pings.sent(clock.wallMillis());
+        }
+        pings.answered();
+        Message message = new Message("a", new byte[0], false, pings.earliestMillis(), null);
+        ArrivalTimes times = new ArrivalTimes(clock);
+
+        assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1000);
+        assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1001);
+    }
+}

@@ -1,0 +1,11 @@
+# An older count replaced a newer one
+
+**Found by** an independent check of the connectors: `lab/bugs/connectors/gbfs_older_count_replaces_newer.py`.
+
+**How it showed.** A count of 280 s ago was dated 1 ms after the current 0.
+
+**Cause.** Any changed statement was dated after the last.
+
+**Fix.** A count from before the station's newest report is ignored. A reopened station's count is still dated just after its closure, by up to five minutes.
+
+**Test.** `StationReadingsTest.anOlderReportInANewerCopyReplacesNothing`.
