@@ -11,6 +11,7 @@ import java.util.concurrent.Callable;
 import org.harbinger.api.PushedReading;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Pusher;
+import org.harbinger.gateway.push.BatchSize;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.PushLines;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,8 @@ final class PushCommand implements Callable<Integer> {
 
     /** About 7,000 lines, and twice the longest that a server takes. */
     private static final int REQUEST_BYTES = 512 << 10;
+
+    private static final int LEAST_REQUEST_BYTES = 8 << 10;
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
@@ -58,6 +61,7 @@ final class PushCommand implements Callable<Integer> {
     @Nullable
     Instant takenAt;
 
+    private final BatchSize requestBytes = new BatchSize(LEAST_REQUEST_BYTES, REQUEST_BYTES);
     private long linesSent;
     private long newest;
     private long known;
@@ -98,7 +102,8 @@ final class PushCommand implements Callable<Integer> {
     private void sendAll(Pusher pusher, InputStream in) throws IOException {
         byte[] buffer = new byte[REQUEST_BYTES];
         int held = 0;
-        for (int read = in.read(buffer); read >= 0; read = in.read(buffer, held, buffer.length - held)) {
+        int read;
+        while ((read = in.read(buffer, held, Math.min(requestBytes.next(), buffer.length - held))) >= 0) {
             held += read;
             int whole = held;
             while (whole > 0 && buffer[whole - 1] != '\n') {
@@ -119,7 +124,9 @@ final class PushCommand implements Callable<Integer> {
         if (lines.length == 0) {
             return;
         }
+        long startNanos = System.nanoTime();
         BulkReport report = pusher.pushLines(lines).join();
+        requestBytes.sent(lines.length, System.nanoTime() - startNanos);
         newest += report.created();
         known += report.unchanged();
         refused += report.refused().size();

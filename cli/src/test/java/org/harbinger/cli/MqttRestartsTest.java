@@ -18,6 +18,7 @@ import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,21 @@ class MqttRestartsTest {
             assertThat(awaitReadings(SENSORS))
                     .allSatisfy((id, value) -> assertThat(id).isEqualTo("d" + value));
         }
+    }
+
+    @Test
+    void onlyAnEmptyClusterTellsTheBridgeToKeepItsReadings() throws IOException {
+        List<PushedReading> unknown = List.of(PushedReading.of("stranger", 1, System.currentTimeMillis()));
+        assertThat(push(unknown).join().refused())
+                .map(BulkReport.RefusedLine::detail)
+                .containsExactly("no sensor has this id");
+
+        server.close();
+        server = new OneServer(folder.resolve("replacement"));
+
+        assertThat(push(unknown).join().refused())
+                .map(BulkReport.RefusedLine::detail)
+                .containsExactly(PushedReading.CLUSTER_IS_EMPTY);
     }
 
     private void publishDated(int from, int to) throws IOException {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
@@ -26,11 +25,6 @@ import org.harbinger.wire.PushLines;
 public final class Pusher {
     /** A server keeps trying for this long. */
     private static final long WAIT_NANOS = 30_000_000_000L;
-
-    /** A request gets the time that its body takes at 32 kbit/s, up to {@link #LONGEST_UPLOAD_SECONDS}. */
-    private static final int SLOWEST_BYTES_A_SECOND = 4_000;
-
-    private static final int LONGEST_UPLOAD_SECONDS = 150;
 
     private final Supplier<ClientLane> lanes;
     private final Map<String, String> headers;
@@ -71,9 +65,7 @@ public final class Pusher {
         ApiRequest<T> request = new ApiRequest<>(
                 ApiRequest.Kind.READ,
                 waitMillis -> new Line.Message("POST", PushLines.PATH, headers, jsonLines),
-                WAIT_NANOS
-                        + TimeUnit.SECONDS.toNanos(
-                                Math.min(LONGEST_UPLOAD_SECONDS, jsonLines.length / SLOWEST_BYTES_A_SECOND)),
+                WAIT_NANOS,
                 reader,
                 reply -> true,
                 null);

@@ -21,10 +21,8 @@ public final class Uploader {
     /** A server sends on a request of this size at once, and a larger one would save nothing. */
     public static final int BATCH_READINGS = 5_000;
 
-    /** About 8 kB. Batches start at this size, and then have what the link carries in {@link #BATCH_NANOS}. */
+    /** About 8 kB. */
     private static final int LEAST_BATCH_READINGS = 100;
-
-    private static final long BATCH_NANOS = 2_000_000_000L;
 
     private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
@@ -40,7 +38,7 @@ public final class Uploader {
     private final Destination cluster;
     private final ProblemLog problems;
     private final Clock clock;
-    private volatile int batchReadings = LEAST_BATCH_READINGS;
+    private final BatchSize batchReadings = new BatchSize(LEAST_BATCH_READINGS, BATCH_READINGS);
     private long newest;
     private long known;
     private long refused;
@@ -81,7 +79,7 @@ public final class Uploader {
     /** Saves as many of the first entries as the link carries in good time, and gives their number. */
     private int saveSome(List<Entry> entries) throws InterruptedException {
         for (String lastFailure = ""; ; Thread.sleep(RETRY_PAUSE)) {
-            List<Entry> batch = entries.subList(0, Math.min(entries.size(), batchReadings));
+            List<Entry> batch = entries.subList(0, Math.min(entries.size(), batchReadings.next()));
             long startNanos = clock.monotonicNanos();
             String cause;
             try {
@@ -103,20 +101,13 @@ public final class Uploader {
                 cause = String.valueOf(
                         Objects.requireNonNull(failure.getCause()).getMessage());
             } finally {
-                resize(batch.size(), clock.monotonicNanos() - startNanos);
+                batchReadings.sent(batch.size(), clock.monotonicNanos() - startNanos);
             }
             if (!cause.equals(lastFailure)) {
                 LOG.warn("Cannot save readings, and will keep trying: {}", cause);
             }
             lastFailure = cause;
         }
-    }
-
-    private synchronized void resize(int sentReadings, long tookNanos) {
-        long fitting = sentReadings * BATCH_NANOS / Math.max(1, tookNanos);
-        // A small batch that was quick says nothing against a large one.
-        long next = tookNanos > BATCH_NANOS ? fitting : Math.max(batchReadings, fitting);
-        batchReadings = Math.clamp(next, LEAST_BATCH_READINGS, BATCH_READINGS);
     }
 
     private synchronized void count(List<Entry> batch, BulkReport report) {

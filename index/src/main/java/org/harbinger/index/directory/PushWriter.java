@@ -259,7 +259,10 @@ final class PushWriter {
         MissingSensors missing = new MissingSensors(topology);
         return missing.mayBeLost(row)
                 ? missing.absenceOf(row)
-                : new Refusal(Refusal.Code.NOT_FOUND, "id", "no sensor has this id");
+                : new Refusal(
+                        Refusal.Code.NOT_FOUND,
+                        "id",
+                        topology.gateways().isEmpty() ? PushedReading.CLUSTER_IS_EMPTY : "no sensor has this id");
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
