@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """After an upgrade from 0.1.0 (47b4fe5), healthy servers give one sensor probabilities that are about 0.1 apart.
 
-Promises: P65 (an upgrade keeps all data, models included) and P31 (probabilities hold within 3 points). This is lead
-A7; journal/upgrade-to-0.2.0.md admits "slightly different chances", and no user page does.
+Promises: P65 (an upgrade keeps all data, models included) and P31 (probabilities hold within 3 points).
+journal/upgrade-to-0.2.0.md admits "slightly different chances", and no user page does.
 
 Steps: three servers of 47b4fe5 read 60 air monitors a few times. Writes follow until some replicas of that shard
 have taken a snapshot, and one, which was restarted, has not. All are stopped, upgraded and finalized. Each is then
