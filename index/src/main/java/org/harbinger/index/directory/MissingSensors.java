@@ -38,7 +38,10 @@ record MissingSensors(Topology metadata) {
 
     /** Where the directory was forced, only a removal after the recovery shows that an id has no sensor. */
     boolean mayBeLost(Row row) {
-        return isNamed(row) || (loss().getUnnamed() && row.getEpoch() <= Recoveries.versionFloor(metadata.epoch()) + 1);
+        // The first version past the floor is that of a first write, or of the recovery's own mending.
+        long lastUnsure =
+                Recoveries.versionFloor(metadata.epoch()) + (row.getTombstone().getLedgerLost() ? 1 : 0);
+        return isNamed(row) || (loss().getUnnamed() && row.getEpoch() <= lastUnsure);
     }
 
     private boolean isNamed(Row row) {

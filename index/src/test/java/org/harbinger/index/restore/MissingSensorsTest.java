@@ -76,6 +76,18 @@ class MissingSensorsTest {
     }
 
     @Test
+    void aRemovalElsewhereCanBeRepeated() {
+        loseAShard(true);
+        for (Registered intact : cluster.listAll()) {
+            String id = intact.sensor().id();
+            assertThat(cluster.await(cluster.registry().delete(id))).isTrue();
+
+            assertThat(cluster.await(cluster.registry().delete(id))).isFalse();
+            assertThat(cluster.refusal(cluster.registry().get(id)).code()).isEqualTo(Refusal.Code.NOT_FOUND);
+        }
+    }
+
+    @Test
     void aLossHoldsUpNoPushElsewhere() {
         String lost = loseAShard(false).getFirst().id();
         String intact = cluster.listAll().getFirst().sensor().id();
