@@ -15,7 +15,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storm raises every gauge of a town over four minutes. */
 class RisingRiversTest {
-    private static final String YAML = """
+    private static String yaml(int seed) {
+        return """
             name: rivers
             seed: %d
             start: "Thu 16:30"
@@ -31,7 +32,8 @@ class RisingRiversTest {
                 - {share: 1, kind: river-gauge, radius_m: [1500], min: [0.1, 0.5, 1.0], mode: reliable}
             events:
               - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
-            """;
+            """.formatted(seed);
+    }
 
     /** One town can meet the limit by luck, so each of several must. */
     private static final int SEEDS = 12;
@@ -47,7 +49,7 @@ class RisingRiversTest {
     }
 
     private static void assertCalibrated(int seed) {
-        World world = World.load(Scenario.parse(YAML.formatted(seed), "rivers"), null);
+        World world = World.load(Scenario.parse(yaml(seed), "rivers"), null);
         ModelCache models = new ModelCache(world, Timeline.virtual(world.scenario()), Fitter.Effort.QUICK, null);
         Replay.Setup setup =
                 Replay.Setup.production(1, Duration.ofMinutes(20), 1).sizedFor(world.scenario());
