@@ -32,10 +32,12 @@ HEADERS = {
     "squid": "X-Cache: TCP_REFRESH_FAIL_OLD",
     "fastly": "X-Cache: HIT-STALE",
 }
+ASKED = set()
 
 
 class Cache(http.server.BaseHTTPRequestHandler):
     def do_GET(self):
+        ASKED.add(self.path[1:])
         header = "Cache-Status: edge; hit" if CONTROL else HEADERS[self.path[1:]]
         self.wfile.write(f"HTTP/1.1 200 OK\r\n{header}\r\nContent-Length: 2\r\n\r\n12".encode())
 
@@ -51,12 +53,19 @@ with OneServer() as rig:
     await_ready(rig, "g")
     rig.add_gateway()
     assert rig.command("import", "devices.csv", "--gateway", "g")[0] == 0
-    rows = until(
-        lambda: all(row.get("age_s") is not None for row in found.values()) and found
-        if (found := search(rig, "kind=bike-dock&gte=5&confidence=1"))
-        else None,
-        "the reads",
-        60,
-    )
-    verified = [HEADERS[id] for id, row in rows.items() if row["label"] == "verified-match"]
+    # A hit of unknown age gives no age_s, so wait for each sensor's contact to end, and judge every row until then.
+    rows = []
+
+    def ended(id):
+        return any(
+            c.get("result") not in (None, "open", "pending")
+            for c in rig.must("GET", f"/v1/sensors/{id}/contacts")["contacts"]
+        )
+
+    def look():
+        return rows.extend(search(rig, "kind=bike-dock&gte=5&confidence=1").items())
+
+    until(lambda: look() or (ASKED == set(HEADERS) and all(map(ended, HEADERS))), "the reads", 60)
+    look()
+    verified = sorted({HEADERS[id] for id, row in rows if row["label"] == "verified-match"})
     verdict(verified, f"replies with these headers verified a match: {verified}")

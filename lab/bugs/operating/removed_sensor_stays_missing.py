@@ -15,14 +15,16 @@ incomplete until `restore --abandon`, and the advice is to import the removed se
 Cause: the first shard keeps a fence that says that the sensor moved on. With its row and its last shard gone,
 Verdict.on calls it MISSING, and Restores.end does not let the backup's mark cover sensors that have a name.
 
-It showed in 2 of 2 runs.
-With --control the 100 are registered with the second kind from the start.
+It showed in 2 of 2 runs. Adapted set-up: seven servers, so that the metadata keeps its majority. Metadata that was
+forced cannot vouch for any backup, as restore_claims_to_cover_later_sensor.py shows. With --control the 100 are
+registered with the second kind from the start.
 """
 
 import sys
+import itertools
 import time
 
-from common import load, recover_on, run
+from common import load, run
 from rig import Rig, until
 
 KINDS = ["bike-dock", "air-monitor", "river-gauge", "parking-bay"]
@@ -32,21 +34,24 @@ def sensor(id, kind):
     return {"id": id, "kind": kind, "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
 
 
-with Rig(4, "300m") as rig:
+with Rig(7, "300m") as rig:
 
     def placed():
         groups = rig.heal()["groups"]
-        for n in rig.servers if all(len(group["members"]) == 3 for group in groups) else []:
-            held = {group["holds"] for group in groups if f"s{n}" in group["members"]}
-            lacked = {group["holds"] for group in groups if f"s{n}" not in group["members"]}
-            if "map" in held and "directory" in lacked and held & set(KINDS) and lacked & set(KINDS):
-                return n, min(held & set(KINDS)), min(lacked & set(KINDS))
+        members = {group["holds"]: set(group["members"]) for group in groups}
+        partitions = [set(group["members"]) for group in groups if group["holds"] == "directory"]
+        for second, partition in itertools.product(KINDS, partitions):
+            lost = members[second] | partition
+            first = [kind for kind in KINDS if members[kind] - lost]
+            if first and 2 * len(members["map"] - lost) > len(members["map"]):
+                return lost, first[0], second
         return None
 
     rig.must("PATCH", "/v1/settings", {"replicas": 3, "metadata_replicas": 3})
     until(placed, "three copies", 60)
     time.sleep(8)
-    survivor, first, second = until(placed, "three copies", 60)
+    lost, first, second = until(placed, "three copies", 60)
+    survivor = next(n for n in rig.servers if f"s{n}" not in lost)
     ids = [f"gone{n}" for n in range(100)]
     for kind in [second] if "--control" in sys.argv else [first, second]:
         load(rig, "/v1/sensors", [sensor(id, kind) for id in ids])
@@ -56,8 +61,8 @@ with Rig(4, "300m") as rig:
     run(rig, "backup", "b.jsonl.gz")
     time.sleep(2)
 
-    rig.kill(*(n for n in rig.servers if n != survivor))
-    print(recover_on(rig, survivor))
+    rig.kill(*(n for n in rig.servers if f"s{n}" in lost))
+    print(run(rig, "servers", "recover", "--lost", ",".join(lost), server=survivor))
     code, said = rig.command("restore", "b.jsonl.gz", server=survivor)
     time.sleep(2)
     answer = rig.must("GET", f"/v1/search?kind={second}&gte=1&mode=reliable&wait_ms=0", server=survivor)

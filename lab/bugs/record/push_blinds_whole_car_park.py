@@ -3,7 +3,7 @@
 complete answers.
 
 Promise: P136 and P18 (docs/reference/guarantees.md: only "one whose newest reading is still being saved is
-unchecked, with no reading"; docs/reference/search-api.md, "Why a sensor is unchecked").
+unchecked, with no reading"; docs/reference/search-api.md, "Why a sensor is unchecked"). This is lead H7.
 
 Steps: three servers. A car park's 50 bays are registered at its one pair of coordinates. 49 have pushed "free", and
 say no more. The last keeps pushing. Each server in turn is paused for a second, while the other two are searched
@@ -38,6 +38,7 @@ with Rig(3, heap="400m") as rig:
     busy = {**BAY, "id": "busy", "lat": 51.5001 if "--control" in sys.argv else 51.5}
     rig.must("POST", "/v1/sensors", [busy] + [{**BAY, "id": id} for id in QUIET])
     rig.must("POST", "/v1/readings", [free(id) for id in QUIET])
+    time.sleep(2)  # The quiet bays' own readings are in doubt until every replica has applied them.
     whole, blind = [], []
 
     def push(server, end):

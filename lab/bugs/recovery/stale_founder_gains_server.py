@@ -19,6 +19,7 @@ import shutil
 import time
 
 from common import CONTROL, DOCK, Cluster, verdict, within
+from rig import until
 
 with Cluster(1) as rig:
     rig.must("PUT", "/v1/sensors/alone", DOCK)
@@ -26,6 +27,9 @@ with Cluster(1) as rig:
     shutil.copytree(rig.folder + "/data1", rig.folder + "/copy")
     rig.signal(1, "CONT")
     rig.servers = [1, 2, 3]
+    rig.kill(1)  # A cluster of one grows only once its command line names another server.
+    rig.start(1, seeds=[1, 2, 3])
+    until(lambda: rig.command("servers", "recover")[0] == 0, "s1 to go on")
     for n in (2, 3):
         rig.start(n)
     rig.full_copies()

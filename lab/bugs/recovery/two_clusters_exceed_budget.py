@@ -71,7 +71,7 @@ with Cluster(4) as rig:
         print(len(contacts), "contacts, in seconds since the recovery:", [round(t - recovered) for t in contacts])
         if len(contacts) > 30:
             break
-    faults = [f"{len(contacts)} contacts in {contacts[-1] - contacts[0]:.0f} s"] * (len(contacts) > 30)
+    faults = [f"{len(contacts)} contacts in {contacts[-1] - contacts[0]:.0f} s"] if len(contacts) > 30 else []
     faults += [
         f"{b - a + 1} reads in {contacts[b] - contacts[a]:.0f} s"
         for a in range(len(contacts))

@@ -18,6 +18,7 @@ import shutil
 import time
 
 from common import CONTROL, DOCK, Cluster, verdict, within
+from rig import until
 
 EARLIER, REAL = [1, 2, 3], [1, 4, 5]
 
@@ -31,6 +32,9 @@ with Cluster(3) as rig:
     rig.servers, rig.seeds = [1], []
     rig.create()
     rig.servers = REAL
+    rig.kill(1)  # A cluster of one grows only once its command line names another server.
+    rig.start(1, seeds=REAL)
+    until(lambda: rig.command("servers", "recover")[0] == 0, "s1 to go on")
     for n in (4, 5):
         rig.start(n, seeds=REAL)
     rig.full_copies()

@@ -52,6 +52,9 @@ with GrowingRig(1, heap="400m") as rig:
     copied = time.time()
 
     rig.servers, rig.seeds = [1, 2, 3], [1, 2, 3]
+    rig.kill(1)  # A cluster of one grows only once its command line names another server.
+    rig.start(1)
+    until(lambda: rig.command("servers", "recover")[0] == 0, "s1 to go on")
     for n in rig.servers[1:]:
         rig.start(n)
     until(lambda: all(group["copies"] == 3 for group in rig.heal()["groups"]), "three copies")
