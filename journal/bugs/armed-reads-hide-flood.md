@@ -9,3 +9,4 @@
 **Fix.** From cluster version 9 on, a read of a sensor that has been muted since its last observation teaches like any other. Reads of sensors that were free to report, and the reports themselves, still teach no district.
 
 **Test.** `FairSamplesTest`.
+The armed case of `StormCalibrationTest`, which failed before, now meets its limit in all twelve towns.

@@ -49,7 +49,6 @@ class StormCalibrationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the cause is not known", withExceptions = AssertionError.class)
     void probabilitiesAreCalibratedFromTwoMinutesAmongArmedSensors() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             World town = town(seed);
