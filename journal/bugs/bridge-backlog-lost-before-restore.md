@@ -9,3 +9,5 @@
 **Fix.** A cluster with no gateways says that it is empty, and the uploader then keeps trying. Holding the push on the server would have made a first `harbinger push` wait 30 s for its error.
 
 **Test.** `PushQueueTest.aClusterThatAwaitsItsRestoreConfirmsNothing`, `MqttRestartsTest.onlyAnEmptyClusterTellsTheBridgeToKeepItsReadings`.
+
+A sensor that is "missing since a recovery" was the same mistake. Its message now waits too, and holds up the bridge until the restore is done or abandoned.

@@ -124,6 +124,25 @@ class GbfsFeedTest {
     }
 
     @Test
+    void aRefusedStationIsTriedAgainBeforeItsInformationRunsOut() throws Exception {
+        server.operator.putGateways(List.of(Gateway.pushOnly("rival"))).join();
+        server.operator
+                .putSensor(Sensor.of("p1", "bike-dock", "rival", 48.803, 2.3))
+                .join();
+        publishStations("station_information", 86_400, "{'station_id': 1, 'lat': 48.8, 'lon': 2.3}");
+        publishStations("station_status", 60, status(1, 7, true));
+        FeedFollower follower = follower("station_status");
+        follower.round();
+        assertThat(state("p1").reading()).isNull();
+
+        server.operator.deleteSensor("p1").join();
+        follower.round();
+
+        assertThat(state("p1").sensor().gateway()).isEqualTo("paris");
+        assertThat(fetched).containsOnlyOnce("station_information");
+    }
+
+    @Test
     void whatIsNoFeedOfStationsIsNamed() {
         files.put("page", "<html>");
         publish("scooters", 60, "{'feeds': [{'name': 'vehicle_status', 'url': 'vehicles'}]}");

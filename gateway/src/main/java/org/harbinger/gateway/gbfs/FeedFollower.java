@@ -41,7 +41,9 @@ public final class FeedFollower {
     private Duration statusTtl = FIRST_RETRY_PAUSE;
     private Set<String> lastStations = Set.of();
     private Set<String> registered = Set.of();
+    private Map<String, JsonNode> described = Map.of();
     private long informationDueNanos;
+    private long recheckDueNanos;
     private boolean hasWorked;
 
     /**
@@ -62,6 +64,7 @@ public final class FeedFollower {
         this.uploader = uploader;
         this.clock = clock;
         this.informationDueNanos = clock.monotonicNanos();
+        this.recheckDueNanos = informationDueNanos;
     }
 
     /**
@@ -107,6 +110,8 @@ public final class FeedFollower {
         if (registrar != null
                 && (clock.monotonicNanos() - informationDueNanos >= 0 || hasNewStation(stations.keySet()))) {
             register(registrar, links.information, stations.keySet());
+        } else if (registrar != null && clock.monotonicNanos() - recheckDueNanos >= 0) {
+            recheck(registrar);
         }
         lastStations = Set.copyOf(stations.keySet());
         uploader.save(readings.read(
@@ -134,6 +139,7 @@ public final class FeedFollower {
             if (!hasWorked) {
                 registrar.prepare();
             }
+            described = stations;
             registered = registrar.register(stations, idPrefix, uploader::refuse);
             List<String> unlisted =
                     withStatus.stream().filter(id -> !stations.containsKey(id)).toList();
@@ -146,6 +152,16 @@ public final class FeedFollower {
             LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
         }
         informationDueNanos = clock.monotonicNanos() + pause.toNanos();
+    }
+
+    /** The cluster changes while the feed does not: a refusal may pass, and a restore may lose a station. This fetches nothing. */
+    private void recheck(StationRegistrar registrar) {
+        try {
+            registered = registrar.register(described, idPrefix, uploader::refuse);
+        } catch (CompletionException failure) {
+            LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
+        }
+        recheckDueNanos = clock.monotonicNanos() + RETRY_PAUSE.toNanos();
     }
 
     /** The operator may have named {@code gbfs.json}, or either of the two files, which then lie side by side. */

@@ -83,7 +83,7 @@ public final class PushQueue {
                 batch.add(unconfirmed.remove());
             }
         }
-        uploader.save(batch);
+        uploader.save(batch, !confirmations.isEmpty());
         confirmations.forEach(Runnable::run);
     }
 }

@@ -56,7 +56,7 @@ public final class Uploader {
 
     /** Waits until the cluster answers, so that a wrong key shows at the start. Throws as {@link #save} does. */
     public void awaitCluster() throws InterruptedException {
-        var _ = saveSome(List.of());
+        var _ = saveSome(List.of(), false);
     }
 
     /**
@@ -65,8 +65,13 @@ public final class Uploader {
      * @throws Refusal if the cluster does not accept the key, which only the operator can put right
      */
     public void save(List<Entry> entries) throws InterruptedException {
+        save(entries, false);
+    }
+
+    /** If {@code awaitsMissing}, it also waits for sensors that a recovery has lost, until they are restored or given up. */
+    void save(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
         for (int from = 0; from < entries.size(); ) {
-            from += saveSome(entries.subList(from, entries.size()));
+            from += saveSome(entries.subList(from, entries.size()), awaitsMissing);
         }
     }
 
@@ -77,7 +82,7 @@ public final class Uploader {
     }
 
     /** Saves as many of the first entries as the link carries in good time, and gives their number. */
-    private int saveSome(List<Entry> entries) throws InterruptedException {
+    private int saveSome(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
         for (String lastFailure = ""; ; Thread.sleep(RETRY_PAUSE)) {
             List<Entry> batch = entries.subList(0, Math.min(entries.size(), batchReadings.next()));
             long startNanos = clock.monotonicNanos();
@@ -86,14 +91,17 @@ public final class Uploader {
                 BulkReport report = cluster.push(
                                 batch.stream().map(Entry::reading).toList())
                         .get();
-                if (report.refused().stream().noneMatch(line -> line.detail().equals(PushedReading.CLUSTER_IS_EMPTY))) {
+                if (report.refused().stream()
+                        .map(BulkReport.RefusedLine::detail)
+                        .noneMatch(why -> why.equals(PushedReading.CLUSTER_IS_EMPTY)
+                                || (awaitsMissing && why.contains(" missing since a recovery; ")))) {
                     if (!lastFailure.isEmpty()) {
                         LOG.info("The cluster takes readings again");
                     }
                     count(batch, report);
                     return batch.size();
                 }
-                cause = "the cluster is empty; restore its backup, or register the sensors";
+                cause = "the cluster is empty, or lacks sensors since a recovery; restore its backup, or see status";
             } catch (ExecutionException failure) {
                 if (failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAUTHORIZED) {
                     throw refusal;

@@ -13,6 +13,8 @@ import org.harbinger.gateway.SetClock;
 import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("fast")
 class PushQueueTest {
@@ -98,9 +100,10 @@ class PushQueueTest {
         assertThat(sizes).startsWith(100, 4900, 200, 200).hasSize(27);
     }
 
-    @Test
-    void aClusterThatAwaitsItsRestoreConfirmsNothing() throws InterruptedException {
-        var empty = new BulkReport.RefusedLine(1, "s1", "id", PushedReading.CLUSTER_IS_EMPTY);
+    @ParameterizedTest
+    @ValueSource(strings = {PushedReading.CLUSTER_IS_EMPTY, "sensor s1 is missing since a recovery; see status"})
+    void aClusterThatAwaitsItsRestoreConfirmsNothing(String detail) throws InterruptedException {
+        var empty = new BulkReport.RefusedLine(1, "s1", "id", detail);
         PushQueue queue = queueTo(_ -> {
             events.add("push");
             return CompletableFuture.completedFuture(
