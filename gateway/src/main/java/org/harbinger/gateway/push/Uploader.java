@@ -68,7 +68,7 @@ public final class Uploader {
         save(entries, false);
     }
 
-    /** If {@code awaitsMissing}, it also waits for sensors that a recovery has lost, until they are restored or given up. */
+    /** If {@code awaitsMissing}, it also waits for an empty cluster, and for sensors that a recovery has lost, until they are restored or given up. */
     void save(List<Entry> entries, boolean awaitsMissing) throws InterruptedException {
         for (int from = 0; from < entries.size(); ) {
             from += saveSome(entries.subList(from, entries.size()), awaitsMissing);
@@ -91,10 +91,11 @@ public final class Uploader {
                 BulkReport report = cluster.push(
                                 batch.stream().map(Entry::reading).toList())
                         .get();
-                if (report.refused().stream()
-                        .map(BulkReport.RefusedLine::detail)
-                        .noneMatch(why -> why.equals(PushedReading.CLUSTER_IS_EMPTY)
-                                || (awaitsMissing && why.contains(" missing since a recovery; ")))) {
+                if (!awaitsMissing
+                        || report.refused().stream()
+                                .map(BulkReport.RefusedLine::detail)
+                                .noneMatch(why -> why.equals(PushedReading.CLUSTER_IS_EMPTY)
+                                        || why.contains(" missing since a recovery; "))) {
                     if (!lastFailure.isEmpty()) {
                         LOG.info("The cluster takes readings again");
                     }
