@@ -1,7 +1,9 @@
 package org.harbinger.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +43,8 @@ final class BackupSurvey {
     final Set<String> gateways = new HashSet<>();
 
     private final Set<String> kinds = new TreeSet<>();
+    private final BackupEnd end = new BackupEnd();
+    private final Instant written;
     private long highestSeq;
     private long highestVersion = 1;
 
@@ -54,6 +58,7 @@ final class BackupSurvey {
             head = BackupFile.read(
                     file, batch -> pipeline.submit(() -> checked(batch), all -> all.forEach(this::note)));
             pipeline.finish();
+            written = Files.getLastModifiedTime(file).toInstant();
             check(head.catalog());
             var _ = RestoreRoutes.markOf(head.origin().markOrNone());
             head.catalog().kinds().forEach(kind -> kinds.remove(kind.name()));
@@ -66,6 +71,11 @@ final class BackupSurvey {
         } catch (CompletionException e) {
             throw damaged(file, e.getCause() == null ? e : e.getCause());
         }
+    }
+
+    /** See {@link BackupEnd}. */
+    BackupFile.Lines bounded(BackupFile.Lines batch) {
+        return end.bound(batch, written);
     }
 
     long highestSeq() {
@@ -97,6 +107,7 @@ final class BackupSurvey {
             gateways.add(sensor.gateway());
         }
         kinds.add(sensor.kind());
+        end.note(state);
         arrivals.add(sensor.kind(), sensor.lat(), sensor.lon());
     }
 

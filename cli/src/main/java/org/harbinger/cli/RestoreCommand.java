@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
@@ -120,7 +121,8 @@ final class RestoreCommand implements Runnable {
         catalog.warningAboutKeys().forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
         Map<String, Long> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
-        if (!catalog.isOwn() && steps.run(() -> leapsVersions(operator))) {
+        boolean saferRules = steps.run(() -> hasSaferRules(operator));
+        if (!catalog.isOwn() && saferRules) {
             highest.put("highest_version", survey.highestVersion());
         }
         steps.run(() -> operator.call("POST", "/v1/restores", highest).join());
@@ -128,7 +130,9 @@ final class RestoreCommand implements Runnable {
             steps.run(catalog::takeOver).forEach(System.out::println);
         }
         survey.arrivals.announce(new RemoteRegistry(operator));
-        long added = restoreSensors(operator, file, steps.run(() -> kindsInAnotherUnit(operator, survey.head)));
+        Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
+        long added = restoreSensors(
+                operator, file, batch -> (saferRules ? survey.bounded(batch) : batch).withoutValuesOf(inAnotherUnit));
         Map<String, Object> end = Map.of("backup_mark", survey.head.origin().markOrNone(), "epoch", basis.epoch());
         JsonNode missing = steps.run(() ->
                         operator.call("POST", CURRENT + "/end" + ofFile, end).join())
@@ -141,8 +145,8 @@ final class RestoreCommand implements Runnable {
         return added;
     }
 
-    /** Until an upgrade from 0.3.0 is finalized, some servers may refuse the field. */
-    private static boolean leapsVersions(Operator operator) {
+    /** Until an upgrade from 0.3.0 is finalized, some servers may refuse the newer fields. */
+    private static boolean hasSaferRules(Operator operator) {
         return operator.status().join().path("cluster_version").asInt() >= ClusterVersion.SAFER_RULES.number();
     }
 
@@ -179,14 +183,13 @@ final class RestoreCommand implements Runnable {
         return kinds;
     }
 
-    private static long restoreSensors(Operator operator, Path file, Set<String> inAnotherUnit) {
+    private static long restoreSensors(Operator operator, Path file, UnaryOperator<BackupFile.Lines> prepare) {
         AtomicLong added = new AtomicLong();
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
                     file,
                     batch -> pipeline.submit(
-                            () -> operator.restoreSensors(
-                                            batch.withoutValuesOf(inAnotherUnit).json())
+                            () -> operator.restoreSensors(prepare.apply(batch).json())
                                     .join(),
                             report -> {
                                 requireAllSaved(report);

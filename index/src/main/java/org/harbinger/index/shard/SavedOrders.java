@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.UplinkSchedules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
@@ -32,6 +33,14 @@ public final class SavedOrders {
         return saved.build();
     }
 
+    /** An order that says only that an "out of service" was no later than a time, by a clock that may be a little behind. */
+    public static byte[] outOfServiceBy(long millis) {
+        return SavedOrder.newBuilder()
+                .setOutOfServiceAt(Interval.newBuilder().setLatestMs(millis + EvidenceAge.SKEW_MILLIS))
+                .build()
+                .toByteArray();
+    }
+
     /** Throws a {@link Refusal} if the bytes are damaged. A shard takes what a sensor carries on trust. */
     public static SavedOrder parse(byte[] bytes) {
         SavedOrder saved;
@@ -42,7 +51,7 @@ public final class SavedOrders {
         }
         Pushed pushed = saved.getPushed();
         Refusal.require(
-                saved.hasNewest()
+                (saved.hasNewest() || saved.hasOutOfServiceAt())
                         && Integer.compareUnsigned(saved.getNewest().getSource(), Observation.Source.values().length)
                                 < 0
                         && isSound(saved.getNewest().getWhen())
@@ -60,7 +69,10 @@ public final class SavedOrders {
         if (saved.hasNewest()) {
             carried.setNewest(saved.getNewest());
         }
-        if (saved.hasOutOfServiceAt() && carried.getAnsweredOut()) {
+        boolean saysMore = saved.hasNewest()
+                || saved.getOutOfServiceAt().getLatestMs()
+                        < carried.getOutOfServiceAt().getLatestMs();
+        if (saved.hasOutOfServiceAt() && carried.getAnsweredOut() && saysMore) {
             carried.setOutOfServiceAt(saved.getOutOfServiceAt());
         }
         if (saved.hasPushed() || carried.hasPushed()) {
