@@ -110,6 +110,17 @@ public final class ArmBudgets {
                     slot,
                     state.saferRules ? placed(state, slot, close, charge) : placedByOlderRules(after, close, charge));
         }
+        forgetEndedArm(state, slot);
+    }
+
+    /**
+     * A sensor that reports keeps the endpoint of an arm that has ended, since it may be armed again in entries that are then lost.
+     * For any other, a restore or a recovery would take that endpoint for a live arm's.
+     */
+    static void forgetEndedArm(ShardState state, int slot) {
+        if (state.saferRules && !state.table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)) {
+            state.arms.setOrigin(slot, origin(state, slot).at(0));
+        }
     }
 
     /** Whether a probe through an arm's own gateway may have gone to the sensor under another endpoint than the arm did. */
@@ -291,6 +302,7 @@ public final class ArmBudgets {
         SensorTable table = state.table;
         table.setFlag(slot, SensorTable.REPORTING, false);
         state.arms.setOrigin(slot, after);
+        forgetEndedArm(state, slot);
         if (mayHaveSpentSavings) {
             long fullAtMillis = table.fullAtMillis(slot);
             long nowMillis = state.time.getTickMs();

@@ -167,6 +167,7 @@ final class Registrar {
         }
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
+            ArmBudgets.forgetEndedArm(state, table.slotOf(row.getId()));
         }
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
@@ -239,6 +240,7 @@ final class Registrar {
             arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
         }
         int slot = state.install(row.getCarried().hasOpenCharge() ? arriving.build() : row, change, 0);
+        ArmBudgets.forgetEndedArm(state, slot);
         if (row.getCarried().getLedgerLost()) {
             state.loseLedger(slot, row.getCarried().getDebtMs(), change);
         } else if (row.getCarried().getDebtMs() > 0) {

@@ -144,6 +144,23 @@ class ArmReserveTest {
     }
 
     @Test
+    void anArmThatEndedLongAgoTakesNoShareInARestore() {
+        arm();
+        cluster.await(cluster.registry().put(sensor.withDevice("", 5).withReports(true)));
+        cluster.runSeconds(7_500);
+        assertThat(dock.arms()).isZero();
+        cluster.await(cluster.registry().put(sensor));
+        List<Sensor> sharing = List.of(
+                sensor.withDevice("quay", 5),
+                Sensor.of("e", TestCluster.KIND, "north", 51.5, -0.12).withDevice("quay", 25));
+        cluster.await(cluster.registry().putAll(sharing));
+
+        NewCluster.restore(cluster, cluster.listAll().stream().map(BackedUp::of).toList());
+
+        assertThat(cluster.listAll()).map(each -> each.sensor()).containsExactlyInAnyOrderElementsOf(sharing);
+    }
+
+    @Test
     void aRemovedSensorsAbandonedArmKeepsItsShareOfTheDevice() {
         abandonAnArm();
         cluster.await(cluster.registry().put(sensor.withDevice("quay", 1)));
