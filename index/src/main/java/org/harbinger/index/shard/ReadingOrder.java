@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/reading-order.md.
  */
 final class ReadingOrder {
+    /** How far a leader's clock may be ahead before the others outvote it. */
+    private static final long LEADER_AHEAD_MILLIS = 2_000;
+
     /** How an observation compares with all that its sensor had said. */
     enum Order {
         LATER,
@@ -38,7 +41,8 @@ final class ReadingOrder {
 
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
-        NewestObservation known = known(state, slot, seen.heardMillis());
+        NewestObservation known =
+                replacesForgottenHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
         Order order = known == null || askedSince ? Order.LATER : compare(seen, known);
         NewestObservation next = new NewestObservation(seen.source(), seen.when(), (float) seen.value(), false);
         if (known != null) {
@@ -68,10 +72,17 @@ final class ReadingOrder {
             return Order.LATER;
         }
         if (precedes(seen.when(), known.when())) {
-            return Order.EARLIER;
+            return !known.says(seen.value()) && skewMayHideLaterPush(seen, known) ? Order.DISPUTED : Order.EARLIER;
         }
         boolean uploadedAgain = seen.source() == Source.HISTORY && known.source() == Source.HISTORY;
         return known.says(seen.value()) ? Order.ALIKE : uploadedAgain ? Order.EARLIER : Order.DISPUTED;
+    }
+
+    /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
+    private static boolean skewMayHideLaterPush(Observation seen, NewestObservation known) {
+        return seen.source() == Source.PUSHED
+                && (known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED)
+                && seen.when().latestMillis() > known.when().earliestMillis() - LEADER_AHEAD_MILLIS;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */
@@ -154,6 +165,15 @@ final class ReadingOrder {
         return known != null && isInTheFuture(known, nowMillis)
                 ? known.saidIn(TimeInterval.noLaterThan(nowMillis - EvidenceAge.SKEW_MILLIS - 1))
                 : known;
+    }
+
+    /** A history whose readings are gone, as after a removal, still rules out what is earlier, but not its own correction. */
+    private static boolean replacesForgottenHistory(ShardState state, int slot, Observation seen) {
+        NewestObservation known = seen.source() == Source.HISTORY ? state.newest.get(slot) : null;
+        return known != null
+                && known.source() == Source.HISTORY
+                && known.when().equals(seen.when())
+                && state.contents.forecaster().lastReadMillis(slot) < seen.dateMillis();
     }
 
     private static boolean isInTheFuture(@Nullable NewestObservation known, long nowMillis) {

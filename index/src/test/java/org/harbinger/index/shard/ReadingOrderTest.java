@@ -39,6 +39,33 @@ class ReadingOrderTest {
         assertThat(dock.evidence()).isEqualTo("3");
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200})
+    void aLeaderThatIsAheadDropsNoPushFromJustAfterASample(long ageMillis) {
+        long aheadMillis = 1_900;
+        long seq = dock.charge(false);
+        long heardMillis = dock.nowMillis + 100;
+        dock.run(500);
+        long takenMillis = dock.nowMillis - aheadMillis;
+        dock.answer(seq, 12, ageMillis, heardMillis);
+        dock.push(0, takenMillis);
+
+        assertThat(dock.mayVerify()).isFalse();
+        dock.run(20_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 2001", "12, 500"})
+    void aPushThatAgreesOrIsEarlierByAnyClockLeavesAReadVerified(double value, long earlierMillis) {
+        dock.answer(dock.charge(false), 12);
+
+        dock.push(value, dock.nowMillis - earlierMillis);
+
+        assertThat(dock.mayVerify()).isTrue();
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
     @Test
     void aPushFromDuringAReadThatAgreesLetsItVerify() {
         long seq = dock.charge(false);
@@ -253,6 +280,17 @@ class ReadingOrderTest {
         assertThat(dock.evidence()).isEqualTo("out of service");
 
         dock.uploadHistory(9, dock.nowMillis - 100_000);
+        assertThat(dock.evidence()).isEqualTo("9");
+    }
+
+    @Test
+    void aHistoryThatWasRemovedWithItsSensorGivesWayToACorrectedOne() {
+        long endMillis = dock.nowMillis - 100_000;
+        dock.uploadHistory(8, endMillis);
+        dock.removeAndRegisterAgain();
+
+        dock.uploadHistory(9, endMillis);
+
         assertThat(dock.evidence()).isEqualTo("9");
     }
 
