@@ -1413,6 +1413,7 @@ components:
       properties:
         highest_seq: {type: integer, format: int64, description: "The highest sequence number in the backup"}
         highest_version: {type: integer, format: int64, description: "The highest version of a sensor in the backup, if that is of another cluster. Versions then leap past all that it gave out."}
+        takes_over: {type: boolean, description: "Whether this cluster takes the place of another that has stopped. Versions then leap even if the backup was restored here before."}
     Problem:
       type: object
       required: [type, title, status, detail]

@@ -120,10 +120,11 @@ final class RestoreCommand implements Runnable {
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
         catalog.warningAboutKeys().forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
-        Map<String, Long> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
+        Map<String, Object> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
         boolean saferRules = steps.run(() -> hasSaferRules(operator));
         if (!catalog.isOwn() && saferRules) {
             highest.put("highest_version", survey.highestVersion());
+            highest.put("takes_over", oldClusterStopped);
         }
         steps.run(() -> operator.call("POST", "/v1/restores", highest).join());
         if (oldClusterStopped) {

@@ -114,12 +114,13 @@ public interface Admin {
      * @param highestSeq the highest sequence number in the backup
      * @param highestVersion the highest version of a sensor in it, if it is of another cluster; otherwise 0. By the restore's
      *     end, every sensor's version is above any that that cluster can have given out.
+     * @param takesOver whether this cluster takes another's place. Versions then leap even if they have for this backup before.
      */
-    CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion);
+    CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion, boolean takesOver);
 
     /** The same for a backup of this cluster. */
     default CompletableFuture<Void> beginRestore(long highestSeq) {
-        return beginRestore(highestSeq, 0);
+        return beginRestore(highestSeq, 0, false);
     }
 
     /** Changes a kind that exists, in anything but its name and family. */

@@ -249,8 +249,8 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion) {
-        return Futures.attempt(() -> restores.distrustAll(highestSeq, highestVersion));
+    public CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion, boolean takesOver) {
+        return Futures.attempt(() -> restores.distrustAll(highestSeq, highestVersion, takesOver));
     }
 
     @Override

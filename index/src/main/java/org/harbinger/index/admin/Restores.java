@@ -81,28 +81,30 @@ record Restores(
                 .exceptionallyCompose(_ -> new ShardNotices(announcer, shards).closeToOlderMetadata(begun, deadline()));
     }
 
-    CompletableFuture<Void> distrustAll(long highestSeq, long highestVersion) {
+    CompletableFuture<Void> distrustAll(long highestSeq, long highestVersion, boolean takesOver) {
         Refusal.require(highestSeq >= 0 && highestSeq < Recoveries.MAX_SEQ, "highest_seq", "must be from 0 to 2^52");
         Refusal.require(
                 highestVersion >= 0 && highestVersion < Recoveries.MAX_SEQ,
                 "highest_version",
                 "must be from 0 to 2^52");
-        return metadata.serve(deadline -> distrustAll(highestSeq, highestVersion, List.of(THING), deadline));
+        return metadata.serve(deadline -> distrustAll(highestSeq, highestVersion, takesOver, List.of(THING), deadline));
     }
 
     /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */
     CompletableFuture<Void> distrustAgain(RetryDeadline deadline) {
-        return distrustAll(0, 0, List.of(), deadline);
+        return distrustAll(0, 0, false, List.of(), deadline);
     }
 
     private CompletableFuture<Void> distrustAll(
-            long highestSeq, long highestVersion, List<String> things, RetryDeadline deadline) {
+            long highestSeq, long highestVersion, boolean takesOver, List<String> things, RetryDeadline deadline) {
         return deadline.retry(metadata::refresh)
                 .thenApply(before -> before.cluster().getSeqFloor())
                 .thenCompose(floor -> Futures.after(
                                 metadata.loop(), Recoveries.nanosUntilNextFloor(floor, directory.civilMillis()))
-                        .thenCompose(_ ->
-                                edit(deadline, things, cluster -> raised(cluster, floor, highestSeq, highestVersion))))
+                        .thenCompose(_ -> edit(
+                                deadline,
+                                things,
+                                cluster -> raised(cluster, floor, highestSeq, highestVersion, takesOver))))
                 .thenCompose(raised -> directory
                         .doubtShares(deadline)
                         .thenCompose(_ -> Futures.each(raised.kinds(), kind -> distrust(kind.name(), raised)))
@@ -111,10 +113,10 @@ record Restores(
 
     /** Requests that waited side by side share one new floor. Each step of their own would put the numbers ahead of the clock. */
     private ClusterEntry.Builder raised(
-            ClusterEntry.Builder cluster, long floorBefore, long highestSeq, long highestVersion) {
+            ClusterEntry.Builder cluster, long floorBefore, long highestSeq, long highestVersion, boolean takesOver) {
         long nowMillis = directory.civilMillis();
         if (versions.has(ClusterVersion.SAFER_RULES)) {
-            Recoveries.leapPastVersion(cluster, highestVersion, nowMillis);
+            Recoveries.leapPastVersion(cluster, highestVersion, takesOver, nowMillis);
         }
         if (cluster.getSeqFloor() > floorBefore && highestSeq == 0) {
             return cluster;

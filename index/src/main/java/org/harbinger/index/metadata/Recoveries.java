@@ -52,10 +52,16 @@ public final class Recoveries {
         return versionFloor(cluster.getRepairs().getRestoredEpoch());
     }
 
-    /** Makes versions leap past those of another cluster, whose backup has {@code highestVersion}, unless they have already. */
-    public static void leapPastVersion(ClusterEntry.Builder cluster, long highestVersion, long wallMillis) {
-        if (highestVersion > restoredVersionFloor(cluster)) {
-            cluster.getRepairsBuilder().setRestoredEpoch(epochAfter(epochOf(highestVersion), wallMillis));
+    /**
+     * Makes versions leap past those of another cluster, whose backup has {@code highestVersion}, unless they have already. A cluster
+     * that {@code takesOver} always leaps, since the one that it follows may have leapt after it did.
+     */
+    public static void leapPastVersion(
+            ClusterEntry.Builder cluster, long highestVersion, boolean takesOver, long wallMillis) {
+        long floor = restoredVersionFloor(cluster);
+        if (takesOver || highestVersion > floor) {
+            cluster.getRepairsBuilder()
+                    .setRestoredEpoch(epochAfter(epochOf(Math.max(highestVersion, floor)), wallMillis));
         }
     }
 

@@ -15,12 +15,16 @@ record Backup(TestCluster origin, long mark, List<Registered> sensors) {
 
     /** Gives the lines about what is still missing. */
     List<String> restoreInto(TestCluster cluster) {
+        return restoreInto(cluster, false);
+    }
+
+    List<String> restoreInto(TestCluster cluster, boolean takesOver) {
         long highestSeq = sensors.stream()
                 .mapToLong(one -> one.reading() == null ? 0 : one.reading().seq())
                 .reduce(0, Math::max);
         long highestVersion = sensors.stream().mapToLong(Registered::version).reduce(1, Math::max);
         cluster.await(cluster.admin().markRestore(true));
-        cluster.await(cluster.admin().beginRestore(highestSeq, cluster.equals(origin) ? 0 : highestVersion));
+        cluster.await(cluster.admin().beginRestore(highestSeq, cluster.equals(origin) ? 0 : highestVersion, takesOver));
         List<BackedUp> lines = sensors.stream().map(BackedUp::of).toList();
         assertThat(cluster.await(cluster.admin().restoreSensors(lines)).refused())
                 .isEmpty();

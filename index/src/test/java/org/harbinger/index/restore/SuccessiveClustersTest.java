@@ -105,6 +105,23 @@ class SuccessiveClustersTest {
     }
 
     @Test
+    void aSpareThatTestedTheBackupTakesOverAboveALaterCluster() {
+        Backup backup = backUp();
+        TestCluster spare = successorOf(first);
+        backup.restoreInto(spare);
+        TestCluster second = successorOf(spare);
+        backup.restoreInto(second, true);
+        long lost = change(second);
+        while (spare.sim.nowMillis() < second.sim.nowMillis()) {
+            spare.runSeconds(1);
+        }
+
+        backup.restoreInto(spare, true);
+
+        assertThat(versionOf("d", spare)).isGreaterThan(lost);
+    }
+
+    @Test
     void sensorsThatWereRegisteredBeforeTheRestoreLeapOnce() {
         Backup backup = backUp();
         long lost = change(first);

@@ -167,10 +167,11 @@ public final class RestoreRoutes {
 
     private Map<String, Integer> prepare(Request request) {
         CommandVersion.require(request, node.clusterVersion());
-        Fields fields = request.fields().allowOnly(List.of("highest_seq", "highest_version"));
+        Fields fields = request.fields().allowOnly(List.of("highest_seq", "highest_version", "takes_over"));
         long highestSeq = fields.wholeNumber("highest_seq");
         long highestVersion = fields.has("highest_version") ? fields.wholeNumber("highest_version") : 0;
-        request.write(() -> admin.beginRestore(highestSeq, highestVersion));
+        boolean takesOver = fields.flag("takes_over", false);
+        request.write(() -> admin.beginRestore(highestSeq, highestVersion, takesOver));
         return Map.of("saved", 1);
     }
 
