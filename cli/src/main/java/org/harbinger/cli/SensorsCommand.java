@@ -5,9 +5,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.harbinger.api.SensorDraft;
+import org.harbinger.client.Operator;
 import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
+import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -210,16 +214,29 @@ final class SensorsCommand {
     }
 
     private List<JsonNode> listed(String filter) {
-        return cluster.asOperator(operator -> {
-            List<JsonNode> found = new ArrayList<>();
-            new Pages<List<JsonNode>>(
-                            Pages.Fetch.from(operator, "&" + filter),
-                            page -> page.stream()
-                                    .<JsonNode>map(Json.MAPPER::valueToTree)
-                                    .toList())
-                    .forEachRemaining(found::addAll);
-            return found;
-        });
+        return cluster.asOperator(operator -> listed(operator, filter, System.err::println));
+    }
+
+    /** Unlike a backup or an export, such a list is of use while sensors are missing. */
+    static List<JsonNode> listed(Operator operator, String filter, Consumer<String> warn) {
+        Pages.Fetch fetch = Pages.Fetch.from(operator, "&" + filter);
+        AtomicBoolean incomplete = new AtomicBoolean();
+        List<JsonNode> found = new ArrayList<>();
+        new Pages<List<JsonNode>>(
+                        (part, cursor) -> {
+                            SensorState.Page page = fetch.page(part, cursor);
+                            incomplete.compareAndSet(false, Boolean.FALSE.equals(page.complete()));
+                            return new SensorState.Page(page.sensors(), page.nextCursor(), null);
+                        },
+                        page -> page.stream()
+                                .<JsonNode>map(Json.MAPPER::valueToTree)
+                                .toList())
+                .forEachRemaining(found::addAll);
+        if (incomplete.get()) {
+            warn.accept(
+                    "This list may be incomplete: the cluster lacks sensors, or is being restored or recovered; see status.");
+        }
+        return found;
     }
 
     private static void report(JsonNode written) {
