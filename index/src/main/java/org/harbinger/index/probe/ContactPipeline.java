@@ -291,6 +291,8 @@ final class ContactPipeline {
         settlement.proposed();
         // Read after the tick, so that a reading is never dated earlier than the moment from which it verifies.
         long wallMillis = clock.wallMillis();
+        entry.setMovesWereRecorded(
+                state.time().getHasUnrecordedMoves() && topology.get().cluster().getId() != 0);
         entry.setAtMs(wallMillis)
                 .getChargesBuilderList()
                 .forEach(charge -> charge.getChargeBuilder().setChargedAtMs(wallMillis));

@@ -51,7 +51,7 @@ public final class Accounts {
         if (!state.time.getRecovering()) {
             anchor(state, entry.getSeenChange());
         }
-        UnrecordedMoves.date(state);
+        UnrecordedMoves.date(state, entry.getMovesWereRecorded());
         if (entry.getUndates()) {
             Misdating.undate(state);
         }

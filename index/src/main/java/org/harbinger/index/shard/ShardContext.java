@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Command;
@@ -32,6 +33,7 @@ public final class ShardContext {
 
     private final Host host;
     private final ServerClock clock;
+    private final Versions versions;
     private final Replicas replicas;
     private final Supplier<Topology> topology;
     private final ShardLeader.Factory leaders;
@@ -54,6 +56,7 @@ public final class ShardContext {
             IntSupplier cacheBytesASlot) {
         this.host = host;
         this.clock = clock;
+        this.versions = rpc.versions();
         this.replicas = replicas;
         this.topology = topology;
         this.leaders = leaders;
@@ -70,6 +73,10 @@ public final class ShardContext {
 
     ServerClock clock() {
         return clock;
+    }
+
+    Versions versions() {
+        return versions;
     }
 
     Topology topology() {

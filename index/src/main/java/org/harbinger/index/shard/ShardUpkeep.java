@@ -1,6 +1,7 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.metadata.Topology;
@@ -46,7 +47,9 @@ final class ShardUpkeep {
 
     private void showDuePushes(ShardState state) {
         List<String> due = Pushes.due(state, clock.wallMillis());
-        if (!due.isEmpty()) {
+        // A shard changes its rules at an entry, and dates UnrecordedMoves by that. A quiet one may log none for days.
+        boolean awaitsRules = !state.saferRules && context.versions().has(ClusterVersion.SAFER_RULES);
+        if (!due.isEmpty() || awaitsRules) {
             Observe.Builder observe = Observe.newBuilder().addAllDue(due);
             var _ = group.propose(
                     Command.newBuilder().setObserve(observe).build().toByteString());

@@ -7,7 +7,7 @@ import org.harbinger.index.shard.wire.Carried;
 /**
  * Release 0.1.0 stored neither the date of a move nor a removed sensor's place, so a sample from a former place would count at the new
  * one. All that such a move leaves is a sensor that has been changed, and has said nothing since. When a shard reaches cluster version
- * 9, each of those is taken to have come to its place then.
+ * 9, each of those is taken to have come to its place then, if that release created the cluster.
  */
 final class UnrecordedMoves {
     private UnrecordedMoves() {}
@@ -24,11 +24,11 @@ final class UnrecordedMoves {
     }
 
     /** Call it for each of the leader's entries. */
-    static void date(ShardState state) {
+    static void date(ShardState state, boolean movesWereRecorded) {
         long nowMillis = state.time.getWallMs();
         if (state.time.getHasUnrecordedMoves() && nowMillis != 0) {
             suspects(state)
-                    .filter(state::owns)
+                    .filter(slot -> !movesWereRecorded && state.owns(slot))
                     .forEach(slot -> state.locationEpochs.set(slot, LocationEpochs.since(nowMillis)));
             state.time = state.time.toBuilder().clearHasUnrecordedMoves().build();
         }

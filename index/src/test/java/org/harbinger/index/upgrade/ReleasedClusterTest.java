@@ -97,6 +97,34 @@ class ReleasedClusterTest {
     }
 
     @Test
+    void shouldPresumeAMoveOnlyUpToTheFinalizationAndOnlyIfMovesWentUnrecorded() throws IOException {
+        List<Site.Box> boxes = unpack();
+        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        IndexNode node = boxes.getFirst().node;
+        for (String id : List.of("before", "after")) {
+            for (String name : List.of("", "Quay")) {
+                site.await(node.registry().put(new Sensor(id, "air-monitor", "north", 51.5, -0.1, name, 0, 30, false)));
+            }
+        }
+        site.runSeconds(20);
+        long beforeMillis = site.sim.nowMillis() - 1_000;
+        site.await(node.upgrade().finalizeUpgrade());
+        site.runSeconds(30);
+        long afterMillis = site.sim.nowMillis() - 20_000;
+        site.await(node.registry().put(Sensor.of("other", "air-monitor", "north", 51.5, -0.1)));
+        site.runSeconds(5);
+
+        site.await(node.registry()
+                .push(
+                        List.of(PushedReading.of("before", 3, beforeMillis), PushedReading.of("after", 3, afterMillis)),
+                        ""));
+
+        assertThat(site.await(node.registry().get("after")).reading()).isNotNull();
+        assertThat(site.await(node.registry().get("before")).reading() != null).isEqualTo(hasIds);
+    }
+
+    @Test
     void shouldGrowToFiveCopiesAndThenOutliveTwoOfItsFirstServers() throws IOException {
         List<Site.Box> boxes = unpack();
         List<Site.Box> added = List.of(site.add("s4"), site.add("s5"));
