@@ -53,6 +53,7 @@ The replacement is now announced to every running server first, and each saves i
 
 It had three ways to join a caller that is not its seed: it has no seeds, all its seeds are empty, or the caller has removed the silent ones. An earlier cluster can meet each condition, so all three are gone.
 If its seeds belong to several clusters it goes with the most, after giving them 0.5 s. If the only seed that answers runs on a folder of an earlier cluster, the command line itself names that cluster, and nothing can tell.
+It counts its seeds again [before it follows a recovery](bugs/empty-server-joins-void-history.md).
 
 ## Cost
 

@@ -27,6 +27,12 @@ public interface Roster {
         /** Whether the metadata has a leader. */
         boolean serves();
 
+        /** Whether this server has a whole replica of the metadata, and was not stopped for long enough to miss a recovery. */
+        boolean ranAllAlong();
+
+        /** Whether this folder has no copy of the metadata yet, and so cannot tell that a recovery is void. */
+        boolean lacksMetadata();
+
         boolean hasRemoved(String server);
 
         /** Whether a recovery rested on a token that had been replaced, or on folders that no longer belonged to the cluster. */
@@ -67,6 +73,9 @@ public interface Roster {
     List<String> seeds();
 
     Outsiders outsiders();
+
+    /** Whether this process has woken from a long pause, and has yet to learn that no recovery wrote it off meanwhile. */
+    boolean isUnsureAfterPause();
 
     /** While this folder belongs to no cluster: the servers that have just been heard, and do belong to one. */
     Set<String> callers();

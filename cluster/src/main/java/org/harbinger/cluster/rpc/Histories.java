@@ -3,6 +3,7 @@ package org.harbinger.cluster.rpc;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.harbinger.cluster.Roster.Knowledge;
 import org.harbinger.cluster.store.ServerIdentity;
 import org.harbinger.cluster.wire.Fork;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>If one list continues the other, the server with the shorter one follows. It first sets its data aside if it may have
  *       gone on without the others: a recovery named it as lost, or it still takes itself for the only voter.
- *   <li>It does not follow a recovery that it knows to be {@linkplain Knowledge#isVoid void}.
+ *   <li>It does not follow a recovery that it knows to be {@linkplain Knowledge#isVoid void}. Until it has the metadata
+ *       to tell by, it goes with its {@link Seeds}.
  *   <li>Any other two are {@link Rivals}. They exchange nothing, and neither discards anything.
  * </ul>
  */
@@ -31,14 +33,16 @@ final class Histories {
     private final String self;
     private final Epochs epochs;
     private final Rivals rivals;
+    private final Seeds seeds;
     /** The last fork with which each server was last heard. */
     private final Map<String, Long> lastForks = new ConcurrentHashMap<>();
 
-    Histories(ServerIdentity identity, String self, Epochs epochs, Rivals rivals) {
+    Histories(ServerIdentity identity, String self, Epochs epochs, Rivals rivals, Seeds seeds) {
         this.identity = identity;
         this.self = self;
         this.epochs = epochs;
         this.rivals = rivals;
+        this.seeds = seeds;
     }
 
     Frame.Builder sign(Frame.Builder frame) {
@@ -83,6 +87,9 @@ final class Histories {
         if (ownBranch.isEmpty()) {
             if (theirBranch.forks().stream().anyMatch(fork -> fork.hasForcing() && knowledge.isVoid(fork))) {
                 rivals.dispute(sender);
+                return false;
+            }
+            if (knowledge.lacksMetadata() && !seeds.allowFollowing(frame, beforeNewRecovery(theirs, shared))) {
                 return false;
             }
             if (!holdsName) {
@@ -132,6 +139,15 @@ final class Histories {
         }
         int last = own.stream().map(Fork::getId).toList().indexOf(frame.getLastFork());
         return last < 0 ? null : own.subList(0, last + 1);
+    }
+
+    /** The ids of the forks before the last recovery. None if that is among the first {@code shared}, or there is none. */
+    private static List<Long> beforeNewRecovery(List<Fork> forks, int shared) {
+        int recovery = IntStream.range(shared, forks.size())
+                .filter(n -> forks.get(n).hasForcing())
+                .max()
+                .orElse(0);
+        return forks.stream().limit(recovery).map(Fork::getId).toList();
     }
 
     private static int sharedLength(List<Fork> one, List<Fork> other) {

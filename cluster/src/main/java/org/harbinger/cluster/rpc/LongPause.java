@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Guards a process that was paused for so long that a recovery may have written it off. Its replicas pass no restart gate, so
  * several such servers could go on as the old cluster. On waking it is <i>unsure</i>, and takes only notices. That ends when a
- * server that serves has answered it, or all that a recovery could have gone on from have. Otherwise it gives up, and starts its
- * replicas again as after a long stop. Thread-safe.
+ * server that serves or a seat that ran all along has answered it, or all that a recovery could have gone on from have. Otherwise
+ * it gives up, and starts its replicas again as after a long stop. Thread-safe.
  */
 final class LongPause {
     private static final Logger LOG = LoggerFactory.getLogger(LongPause.class);
@@ -60,7 +60,7 @@ final class LongPause {
     synchronized void hear(Holder sender, Notice notice) {
         if (unsure && notice.getAnswers() == question) {
             unheard.removeIf(known -> known.server().equals(sender.server()) && sender.is(known));
-            unsure = !notice.getServes() && !unheard.isEmpty();
+            unsure = !notice.getServes() && !notice.getRanAllAlong() && !unheard.isEmpty();
         }
     }
 

@@ -97,7 +97,7 @@ public final class PeerAuthenticator implements Roster {
         this.rivals = new Rivals(clock, startAgain);
         this.pause = new LongPause(
                 clock, this::possibleSurvivors, other -> greet(other.server(), other.address(), List.of()), startAgain);
-        this.histories = new Histories(identity, name, epochs, rivals);
+        this.histories = new Histories(identity, name, epochs, rivals, this.seeds);
         this.contests = new Contests(clock);
         this.versions = new VersionNegotiation(identity, config.versions());
         this.turn = new AtomicInteger(Long.hashCode(identity.folder()));
@@ -134,7 +134,13 @@ public final class PeerAuthenticator implements Roster {
                 .setTo(to)
                 .setToWrittenOff(epochs.writtenOffAt(to))
                 .setVotesAlone(known == null || known.votesAlone())
+                .setLacksMetadata(lacksMetadata())
                 .setTakesNoNewcomers(!takesNewcomers())));
+    }
+
+    private boolean lacksMetadata() {
+        Knowledge known = knowledge;
+        return known == null || known.lacksMetadata();
     }
 
     private boolean takesNewcomers() {
@@ -154,6 +160,8 @@ public final class PeerAuthenticator implements Roster {
         long theirs = frame.getClusterId();
         if (theirs == 0) {
             seeds.heardWithoutCluster(frame.getFrom());
+        } else if (lacksMetadata()) {
+            seeds.noteHistory(frame);
         }
         if (theirs == 0 || theirs == identity.cluster()) {
             return false;
@@ -191,8 +199,10 @@ public final class PeerAuthenticator implements Roster {
                         .toByteArray());
             }
             if (isNotice && rivals.names().contains(sender.server())) {
-                // No rival can write this server off, but neither can its leader vouch for it.
-                pause.hear(sender, notice.toBuilder().clearServes().build());
+                // No rival can write this server off, but neither can it vouch for it.
+                pause.hear(
+                        sender,
+                        notice.toBuilder().clearServes().clearRanAllAlong().build());
             }
             return false;
         }
@@ -309,6 +319,11 @@ public final class PeerAuthenticator implements Roster {
     }
 
     @Override
+    public boolean isUnsureAfterPause() {
+        return pause.isUnsure();
+    }
+
+    @Override
     public Set<String> callers() {
         return seeds.withCluster();
     }
@@ -393,9 +408,10 @@ public final class PeerAuthenticator implements Roster {
 
     private Frame notice(String to, Notice.Builder notice) {
         Knowledge known = knowledge;
-        notice.setDisputes(rivals.isDisputed(to))
-                .setServes(known != null && known.serves() && !pause.isUnsure())
-                .setQuestion(pause.question());
+        if (known != null && !pause.isUnsure()) {
+            notice.setServes(known.serves()).setRanAllAlong(known.ranAllAlong());
+        }
+        notice.setDisputes(rivals.isDisputed(to)).setQuestion(pause.question());
         return sign(to).setKind(Frame.Kind.NOTICE)
                 .setPayload(notice.build().toByteString())
                 .build();

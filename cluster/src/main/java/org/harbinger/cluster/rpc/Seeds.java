@@ -25,11 +25,15 @@ final class Seeds {
     /** How long the other seeds get to answer after the first. */
     private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
+    private record Position(long cluster, long lastFork) {}
+
     private final Clock clock;
     private final List<String> names;
     private final long startNanos;
     /** Of any server while this one has no cluster, and afterwards of those that have none. */
     private final LatelyHeard<Long> clusters;
+    /** Of the seeds that have metadata, while this server has none. */
+    private final LatelyHeard<Position> positions;
 
     private boolean invited;
     private long invitedNanos;
@@ -40,6 +44,7 @@ final class Seeds {
         this.names = names;
         this.startNanos = clock.monotonicNanos();
         this.clusters = new LatelyHeard<>(clock, MEMORY);
+        this.positions = new LatelyHeard<>(clock, MEMORY);
     }
 
     List<String> names() {
@@ -81,7 +86,6 @@ final class Seeds {
         Map<String, Long> heard = clusters.byServer();
         heard.keySet().retainAll(names);
         int votes = Collections.frequency(heard.values(), frame.getClusterId());
-        int silent = clock.monotonicNanos() - invitedNanos < PATIENCE_NANOS ? names.size() - heard.size() : 0;
         long against = heard.values().stream()
                 .filter(cluster -> cluster != NO_CLUSTER && cluster != frame.getClusterId())
                 .count();
@@ -89,7 +93,34 @@ final class Seeds {
             warn("Its seeds " + heard.keySet()
                     + " are of different clusters. Start it again with only the right ones as --seed.");
         }
-        return votes > against + silent;
+        return votes > against + awaited(heard.size());
+    }
+
+    void noteHistory(Frame frame) {
+        if (!frame.getLacksMetadata() && names.contains(frame.getFrom())) {
+            positions.note(frame.getFrom(), new Position(frame.getClusterId(), frame.getLastFork()));
+        }
+    }
+
+    /**
+     * Whether a folder without metadata may follow the recovery in this frame's history. Seeds that have not followed it may know
+     * it to be void. Unless they are outnumbered, this server first takes the metadata from them, and then judges for itself.
+     *
+     * @param before the ids of the forks before that recovery
+     */
+    synchronized boolean allowFollowing(Frame frame, List<Long> before) {
+        Map<String, Position> heard = positions.byServer();
+        List<Long> lastForks = heard.values().stream()
+                .filter(position -> position.cluster() == frame.getClusterId())
+                .map(Position::lastFork)
+                .toList();
+        long against = lastForks.stream().filter(before::contains).count();
+        return against == 0 || Collections.frequency(lastForks, frame.getLastFork()) > against + awaited(heard.size());
+    }
+
+    /** How many more seeds may yet answer in time. */
+    private int awaited(int heard) {
+        return invited && clock.monotonicNanos() - invitedNanos < PATIENCE_NANOS ? names.size() - heard : 0;
     }
 
     private void warn(String why) {

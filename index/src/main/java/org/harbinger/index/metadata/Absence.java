@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Roster;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.time.UptimeStamp;
 import org.harbinger.runtime.Host;
@@ -30,15 +31,17 @@ public final class Absence {
 
     private final Host host;
     private final Replicas replicas;
+    private final Roster roster;
     private final Optional<UptimeStamp> lastRan;
     private volatile boolean isLong = true;
     private volatile boolean excused;
     /** The replica that this server had at {@link #beginAgain}. Its being sound proves nothing. */
     private volatile WeakReference<@Nullable Group> doubted = new WeakReference<>(null);
 
-    Absence(Host host, Replicas replicas) {
+    Absence(Host host, Replicas replicas, Roster roster) {
         this.host = host;
         this.replicas = replicas;
+        this.roster = roster;
         this.lastRan = UptimeStamp.read(host.disk(), FILE);
     }
 
@@ -94,13 +97,15 @@ public final class Absence {
     }
 
     private void note() {
-        if (isLong() || replicas.local(Topology.METADATA_GROUP) == null) {
+        // Read the time first, so that a pause after the checks cannot make it later.
+        Optional<UptimeStamp> stamp = now();
+        if (roster.isUnsureAfterPause() || isLong() || replicas.local(Topology.METADATA_GROUP) == null) {
             noteLater();
             return;
         }
         Futures.done()
                 .thenComposeAsync(
-                        _ -> now().map(now -> now.write(host.disk(), FILE)).orElseGet(Futures::done), host.fileWork())
+                        _ -> stamp.map(now -> now.write(host.disk(), FILE)).orElseGet(Futures::done), host.fileWork())
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         LOG.debug("Cannot write {}", FILE, failure);

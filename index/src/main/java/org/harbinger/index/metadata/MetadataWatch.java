@@ -82,7 +82,7 @@ public final class MetadataWatch {
         this.rpc = cluster.rpc();
         this.replicas = cluster.replicas();
         this.roster = cluster.roster();
-        this.absence = new Absence(host, replicas);
+        this.absence = new Absence(host, replicas, roster);
         this.self = self;
         this.loop = metadata.loop();
         this.random = host.newRandom();

@@ -28,6 +28,16 @@ record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch) im
     }
 
     @Override
+    public boolean ranAllAlong() {
+        return !watch.absence().isLong() && !watch.soundVoters().isEmpty();
+    }
+
+    @Override
+    public boolean lacksMetadata() {
+        return metadata.topology().version() == 0;
+    }
+
+    @Override
     public boolean hasRemoved(String server) {
         return metadata.topology().removedServer(server) != null;
     }

@@ -61,6 +61,27 @@ class RivalHistoriesTest {
     }
 
     @Test
+    void shouldKeepAnEmptyServerFromAVoidRecoveryAmongItsSeeds() {
+        startAfter(cluster, List.of("s3"), 0);
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
+        cluster.settle();
+        cluster.machine("s3").losePower();
+        cluster.runSeconds(120);
+        cluster.await(cluster.admin().removeServer("s3"));
+        cluster.settle();
+        recoverBehindItsBack(List.of("s3"), List.of("s0", "s1", "s2"), true);
+
+        for (int disk = 0; disk < 3; disk++) {
+            cluster.machine("s1").crash();
+            cluster.machine("s1").disk().wipe();
+            cluster.start("s1", List.of("s0", "s2", "s3"));
+            cluster.runSeconds(40);
+
+            assertThat(cluster.completeIds("s1")).isPresent();
+        }
+    }
+
+    @Test
     void shouldNotGoOnFromASurvivorsCopyWhoseSeedsWereRemovedAndAddedAgain() {
         List<String> others = List.of("s1", "s2");
         others.forEach(server -> cluster.machine(server).losePower());

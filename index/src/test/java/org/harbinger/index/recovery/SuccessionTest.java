@@ -14,6 +14,7 @@ import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a majority of the seats shuts the rest out. One from a minority makes a new cluster, which reads no sensor at first. */
 class SuccessionTest {
@@ -97,6 +98,40 @@ class SuccessionTest {
         startAfter(cluster, List.of("s4"), 0);
         cluster.settle();
         cluster.assertHolds(sensors);
+    }
+
+    @Test
+    void shouldMakeLostServersWaitThatRestartSoonAfterWaking() {
+        cluster.settle();
+        List<String> lost = cluster.running().subList(0, 4);
+        lost.forEach(server -> cluster.machine(server).pause());
+        cluster.sim.network().isolate(cluster.machine("s4"));
+        cluster.await(recover(lost, true));
+        cluster.machine("s4").losePower();
+        cluster.sim.network().heal();
+
+        lost.forEach(server -> cluster.machine(server).resume());
+        cluster.runSeconds(1);
+        MetadataWaits.restart(cluster, lost, 0);
+
+        assertThat(cluster.completeIds("s0")).isEmpty();
+        cluster.refusal(cluster.registry().delete("d0"));
+        MetadataWaits.assertWaitsFor(cluster, "s4, which does not answer");
+    }
+
+    @Test
+    @ExpectedToFail("they have the same disks and messages as a majority that has lost one server")
+    void shouldGiveNoOutdatedAnswerFromLostServersThatKeptRunningWhileCutOff() {
+        cluster.settle();
+        List<String> lost = cluster.running().subList(0, 4);
+        cluster.sim.network().isolate(cluster.machine("s4"));
+        cluster.await(cluster.node("s4").admin().forceRecovery(lost, "new hash", true));
+
+        cluster.await(cluster.node("s4").registry().delete("d0"));
+
+        assertThat(cluster.completeIds("s0").filter(ids -> ids.contains("d0")))
+                .as("a complete answer with the removed sensor")
+                .isEmpty();
     }
 
     @Test

@@ -1,0 +1,29 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A seat that ran all along rules a recovery out, even if it has had no leader. */
+class LongPauseTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+
+    @ParameterizedTest(name = "{0} is paused, and {1} dies")
+    @CsvSource({"s0,s1", "s1,s2", "s2,s0"})
+    void shouldGoOnWithTwoOfThreeWhenOneDiedDuringTheOthersPause(String paused, String dead) {
+        cluster.register(20);
+        cluster.settle();
+        cluster.machine(paused).pause();
+        cluster.runSeconds(1);
+        cluster.machine(dead).losePower();
+        cluster.runSeconds(60);
+
+        cluster.machine(paused).resume();
+        cluster.runSeconds(10);
+
+        assertThat(cluster.completeIds(paused)).isPresent();
+        cluster.assertHolds(cluster.register(21));
+    }
+}

@@ -1,0 +1,11 @@
+# Two sound servers of three stopped after a long pause
+
+**Found by** an independent check of the fixes for rival histories: `lab/bugs/recovery/long_pause_beside_dead_server.py`.
+
+**How it showed.** One server was paused for 33 s, and another died meanwhile. The two that were left had no leader 90 s later, and `status` advised a forced recovery. Release 0.3.0 went on.
+
+**Cause.** The [guard for paused servers](paused-lost-servers-go-on.md) took the word only of a server with a leader, or of every holder. The running server could have no leader without the woken one. That one gave up after 5 s, and its restart gate then needed the dead one.
+
+**Fix.** A notice says whether its sender is a seat that ran all along. Such a seat would have answered a recovery, so its word ends the doubt, as it already did after a stop. A woken server that reaches nobody for 5 s still counts as restarted.
+
+**Test.** `LongPauseTest`
