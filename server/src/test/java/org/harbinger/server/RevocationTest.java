@@ -59,6 +59,8 @@ class RevocationTest {
     private static final String TRIANGLE =
             "{\"intersects\":{\"type\":\"Polygon\",\"coordinates\":[[[0,0],[1,0],[0,1],[0,0]]]}}";
 
+    private static final String LAST_CHUNK = "0\r\n\r\n";
+
     private static RealHost host;
     private static IndexNode node;
     private static StandInToken standIn;
@@ -106,8 +108,9 @@ class RevocationTest {
         assertThat(status).isEqualTo(401);
     }
 
-    @Test
-    void shouldRefuseABodyThatFollowsItsKeysRevocation() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"POST", "GET"})
+    void shouldRefuseABodyThatFollowsItsKeysRevocation(String method) throws IOException {
         String key = "X-Api-Key: "
                 + operator("PUT", "/v1/keys/slow", "{\"queries_per_s\":9,\"new_secret\":true}")
                         .path("secret")
@@ -115,9 +118,9 @@ class RevocationTest {
 
         int status = sendLate(
                 port,
-                "POST /v1/search?kind=bike-dock&gte=1",
+                method + " /v1/search?kind=bike-dock&gte=1",
                 key,
-                TRIANGLE,
+                method.equals("GET") ? LAST_CHUNK : TRIANGLE,
                 () -> operator("DELETE", "/v1/keys/slow", ""));
 
         assertThat(status).isIn(401, 503); // This machine may stall too.
@@ -347,8 +350,10 @@ class RevocationTest {
     private static int sendLate(int to, String line, String credentials, String body, Runnable meanwhile)
             throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), to)) {
-            String head = line + " HTTP/1.1\r\nHost: localhost\r\n" + credentials
-                    + "\r\nExpect: 100-continue\r\nContent-Length: " + body.length() + "\r\n\r\n";
+            String framing =
+                    body.equals(LAST_CHUNK) ? "Transfer-Encoding: chunked" : "Content-Length: " + body.length();
+            String head = line + " HTTP/1.1\r\nHost: localhost\r\n" + credentials + "\r\nExpect: 100-continue\r\n"
+                    + framing + "\r\n\r\n";
             socket.getOutputStream().write(head.getBytes(UTF_8));
             BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
             String first = in.readLine();

@@ -37,7 +37,7 @@ final class Dispatcher implements AutoCloseable {
             case APP, PUSHER -> request.caller();
             case OPERATOR, RECOVERING_OPERATOR -> ApiKey.OPERATOR;
         };
-        if (!slots.tryTake(caller)) {
+        if (!slots.tryTake(caller, access)) {
             throw Refusal.overloaded();
         }
         return CompletableFuture.supplyAsync(() -> replyOf(handler, request), workers)

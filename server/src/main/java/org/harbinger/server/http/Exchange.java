@@ -154,13 +154,16 @@ abstract class Exchange {
         if (taken == null || whole == null || body == null) {
             return;
         }
-        if (taken.takesBody()) {
-            try {
+        try {
+            // Even a request with no body can end long after its head. Its quota is spent only once.
+            if (taken.takesBody()) {
                 front.guard().check(taken.access(), whole.headers());
-            } catch (RuntimeException e) {
-                reply(Reply.failure(e));
-                return;
+            } else {
+                front.guard().identify(taken.access(), whole.headers());
             }
+        } catch (RuntimeException e) {
+            reply(Reply.failure(e));
+            return;
         }
         whole.append(body.whole());
         body = null;

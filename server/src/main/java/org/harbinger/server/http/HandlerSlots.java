@@ -13,6 +13,9 @@ final class HandlerSlots {
     private static final int ALL_SLOTS = 1024;
     private static final int SHARED_SLOTS = ALL_SLOTS / 2;
 
+    /** For routes that only the operator may use, so that pushes under the token cannot crowd out those. */
+    private static final int CONTROL_SLOTS = ALL_SLOTS / 4;
+
     /** Without the operator. Only the operator makes callers, so it stays small. */
     private final Map<String, Integer> takenByCaller = new HashMap<>();
 
@@ -20,8 +23,9 @@ final class HandlerSlots {
     private int operators;
 
     /** After true, call {@link #release}. */
-    synchronized boolean tryTake(String caller) {
-        if (shared + operators >= ALL_SLOTS || !(caller.equals(ApiKey.OPERATOR) || isWithinShare(caller))) {
+    synchronized boolean tryTake(String caller, Route.Access access) {
+        int most = access.isOperatorOnly() ? ALL_SLOTS : ALL_SLOTS - CONTROL_SLOTS;
+        if (shared + operators >= most || !(caller.equals(ApiKey.OPERATOR) || isWithinShare(caller))) {
             return false;
         }
         count(caller, 1);

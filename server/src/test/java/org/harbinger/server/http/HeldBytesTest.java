@@ -255,7 +255,7 @@ class HeldBytesTest {
         fillSlots(http2, "/slow", ApiKey.ANONYMOUS, 256);
         fillSlots(http2, "/slow", "app", 480);
         fillSlots(http2, "/slow", "another", 508);
-        fillSlots(http2, "/slow", ApiKey.OPERATOR, 1_024);
+        fillSlots(http2, "/slow", ApiKey.OPERATOR, 768);
         fillSlots(http2, "/slow-for-the-operator", "operator", 1_024);
 
         assertThat(statusOf(send("GET /healthz HTTP/1.1\r\n\r\n"))).isEqualTo("200");

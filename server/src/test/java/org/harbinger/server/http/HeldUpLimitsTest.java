@@ -130,7 +130,7 @@ class HeldUpLimitsTest {
         fillSlots(http2, "/v1/sensors/bike-dock0", Map.of(), held, 256);
         fillSlots(http2, "/v1/sensors/bike-dock0", app, held, 480);
         fillSlots(http2, "/v1/sensors/bike-dock0", other, held, 508);
-        fillSlots(http2, "/v1/sensors/bike-dock0", Map.of("authorization", "Bearer " + server.token), held, 1_024);
+        fillSlots(http2, "/v1/sensors/bike-dock0", Map.of("authorization", "Bearer " + server.token), held, 768);
         fillSlots(http2, "/v1/settings", Map.of("authorization", "Bearer " + server.token), held, 1_024);
 
         assertThat(ask(http2, "/healthz", Map.of())).contains("ok");
