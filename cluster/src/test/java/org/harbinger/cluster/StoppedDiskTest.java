@@ -67,12 +67,27 @@ class StoppedDiskTest {
         assertThat(cluster.names)
                 .map(cluster::on)
                 .allMatch(Replicas::isDiskFull)
-                .allMatch(Replicas::isAnotherDiskFull);
+                .noneMatch(Replicas::hasOnlyBadDisk);
 
         List.of("a", "b").forEach(name -> cluster.machine(name).disk().setFull(false));
         cluster.simulation.runFor(Duration.ofSeconds(10));
         assertThat(cluster.on("c").isDiskFull()).isTrue();
-        assertThat(cluster.on("c").isAnotherDiskFull()).isFalse();
+        assertThat(cluster.on("c").hasOnlyBadDisk()).isTrue();
+    }
+
+    @Test
+    void noneOfTheDisksThatAllRefuseSnapshotsIsTheOnlyBadOne() {
+        cluster.create(GROUP, "a", "b", "c");
+        cluster.names.forEach(name -> cluster.machine(name).disk().setFullFor("snapshot-"));
+        for (int value = 1; value <= 100; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(cluster.names)
+                .map(cluster::on)
+                .allMatch(Replicas::isDiskFull)
+                .noneMatch(Replicas::hasOnlyBadDisk);
     }
 
     @Test

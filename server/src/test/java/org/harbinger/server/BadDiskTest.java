@@ -41,6 +41,7 @@ class BadDiskTest {
     private final CompletableFuture<Void> thawed = new CompletableFuture<>();
     private volatile boolean frozen;
     private volatile boolean full;
+    private volatile boolean hasSoundPeers;
     private RealHost host;
     private IndexNode node;
     private ApiServer server;
@@ -59,7 +60,11 @@ class BadDiskTest {
         node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
                 .join();
         node.ready().join();
-        server = new ApiServer(host, node, StandInToken.load(folder), Origins.NONE);
+        server = new ApiServer(
+                host,
+                overriding(IndexNode.class, node, "hasOnlyBadDisk", alone -> hasSoundPeers ? node.isDiskFull() : alone),
+                StandInToken.load(folder),
+                Origins.NONE);
         port = server.listen(new HostPort("127.0.0.1", 0), null);
     }
 
@@ -79,13 +84,16 @@ class BadDiskTest {
     }
 
     @Test
-    void shouldFailItsReadinessCheckWhileItsDiskIsFull() throws Exception {
+    void shouldFailItsReadinessCheckWhileItsDiskIsFullUnlessItIsAlone() throws Exception {
         full = true;
         while (!node.isDiskFull()) {
             var _ = node.admin().changeSettings(settings -> settings.withShardSensors(1_000));
             Thread.sleep(50);
         }
 
+        assertThat(get("/readyz").statusCode()).isEqualTo(200);
+
+        hasSoundPeers = true;
         HttpResponse<String> check = get("/readyz");
         assertThat(check.statusCode()).isEqualTo(503);
         assertThat(check.body()).contains("disk");

@@ -83,7 +83,7 @@ public final class ClusterRoutes {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server has not heard from its cluster yet");
         }
         // Disks of one size fill together, and searches still work then, so they must not all leave the load balancer.
-        if (node.isDiskFull() && !node.isAnotherDiskFull()) {
+        if (node.hasOnlyBadDisk()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "this server's disk is full or failing");
         }
         if (node.isCutOff()) {
