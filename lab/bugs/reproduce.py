@@ -22,6 +22,8 @@ OLD_RELEASES = {
     "old_export_drops_device": "a22198db",
     "move_under_old_release_keeps_samples": "aa481e6",
     "restore_wipes_readings_after_upgrade": "aa481e6",
+    "old_backup_drops_push_after_out_of_service": "6146ec24",
+    "finalize_drops_readings_of_edited_sensors": "6146ec24",
     "upgrade_leaves_replicas_apart": "47b4fe5",
 }
 

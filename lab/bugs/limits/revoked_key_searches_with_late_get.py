@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""A revoked key still has a sensor read and gets the answer, if its GET ends late. A replaced token still lists
-sensors.
+"""A revoked key still has a sensor read and gets the answer, if its GET ends late.
 
 Promise: P69 (a revoked key or a replaced token is refused).
 
@@ -8,7 +7,7 @@ Steps: send the heads of three GETs with `Transfer-Encoding: chunked`: a key's s
 token's list of sensors. Revoke the key, replace the token, and register a dock. Ten seconds later, send the empty last
 chunk of each. With --control each request is sent whole at that time.
 
-Expected: 401 three times, and no contact. Got: 200s that show the new dock, which is read for the revoked key.
+Expected: 401 three times, and no contact. Got: the key has two 200s that show the new dock, which is read for it.
 
 Cause: Exchange judges a request again at its end only if `route.takesBody()`. A route that takes none still waits for
 the end of an empty body.
@@ -36,9 +35,9 @@ def check():
         held = None if CONTROL else heads()
         time.sleep(1)
         rig.must("DELETE", "/v1/keys/leaked")
-        code, words = rig.command("credentials", "replace-token")
+        code, words = rig.command("replace-token", "--out", "new.token")
         require(code == 0, words)
-        rig.token = open(rig.folder + "/credentials/operator.token").read().strip()
+        rig.token = open(rig.folder + "/new.token").read().strip()
         rig.register([{"id": "dock", "kind": "bike-dock", "lat": 51.5, "lon": 0, "gateway": "g"}])
         time.sleep(10)
         require(all(rig.call("GET", path, headers=who)[0] == 401 for path, who in requests.items()), "still let in")
