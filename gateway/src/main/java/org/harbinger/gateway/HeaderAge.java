@@ -18,11 +18,18 @@ final class HeaderAge {
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
 
     /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
-    private static final Pattern CACHE_REPORT = Pattern.compile("(?i)(.*-)?cached?(-status)?");
+    private static final Pattern CACHE_REPORT =
+            Pattern.compile("(?i)(?!(.*-)?(no|not|skip|bypass|disable)-cached?$)(.*-)?cached?(-status)?");
+
+    /** Says that the device was asked, or that nothing is cached. */
+    private static final String MISS_WORD =
+            "(miss|pass|passthrough|bypass(ed)?|skip(ped)?|expired|dynamic|private|disabled?|off"
+                    + "|(no|not|non|un)[ _-]?(store|cache|cached|cacheable)|config_nocache|client_refresh_miss|refresh_modified"
+                    + "|none(/unknown)?|n/a|no|false|0)";
 
     /** How one cache says that it asked the device: in a word, or by RFC 9211's {@code fwd}. Any other report counts as a hit. */
-    private static final Pattern MISS = Pattern.compile(
-            "(?i)(tcp_)?(miss|pass|bypass|expired|dynamic|uncacheable|config_nocache|client_refresh_miss|refresh_modified|none|no|false|0)(\\s[^;]*)?|.*;\\s*fwd=.*|");
+    private static final Pattern MISS =
+            Pattern.compile("(?i)(tcp_)?" + MISS_WORD + "([_/:-]" + MISS_WORD + ")?(\\s[^;]*)?|.*;\\s*fwd=.*|");
 
     /** A cache that has forwarded a request may still answer from its store, or with the answer to an earlier request. */
     private static final Pattern REUSED = Pattern.compile("(?i);\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");

@@ -8,6 +8,7 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -27,6 +28,9 @@ public final class JsonValues {
             .toFormatter(Locale.ROOT)
             .withResolverStyle(ResolverStyle.STRICT);
 
+    /** Nothing, a date that starts with a year before 2000, or one in any order from the start of Unix time. No offset makes these recent. */
+    private static final Pattern UNSET_TIME = Pattern.compile("|[01]\\d{3}[-/]\\d\\d?[-/].*|.*[ /]19(69|70)( .*)?");
+
     private JsonValues() {}
 
     /** Reads a time since 2000: a Unix time, in seconds or a finer unit, or an ISO 8601 time with its offset. */
@@ -39,6 +43,8 @@ public final class JsonValues {
     /** Whether it is an uptime, or comes from a clock that was never set. */
     public static boolean isFromUnsetClock(JsonNode time) {
         return time.isNull()
+                || (time.isString()
+                        && UNSET_TIME.matcher(time.stringValue().strip()).matches())
                 || (statedMillis(time).isPresent() && unixMillis(time).isEmpty());
     }
 

@@ -239,6 +239,8 @@ class DeviceRadioTest {
                 "Cache-Status: edge; hit=?1",
                 "Cache-Status: edge; fwd=stale; fwd-status=503",
                 "X-Cache: hit-front",
+                "X-Cache: PRIVATE_HIT",
+                "X-Arduino-Cache: 1",
                 "X-Cache: MISS, HIT-STALE",
                 "X-Cache: TCP_REFRESH_FAIL_OLD",
                 "Cache-Status: edge; hit")) {
@@ -252,6 +254,11 @@ class DeviceRadioTest {
                 "Warning: 299 - \"Deprecated, 110 days left\"",
                 "X-Cache: MISS from hit.example",
                 "X-Cache-Hits: 0",
+                "X-Cache: PRIVATE_NOSTORE",
+                "CF-Cache-Status: NONE/UNKNOWN",
+                "X-Cache-Status: disabled",
+                "X-Cache: Not cached",
+                "X-No-Cache: 1",
                 "Cache-Status: edge; fwd=stale",
                 "Cache-Control: max-age=0, stale-if-error=60")) {
             assertThat(readHttpBytes(answerWith(header), false)).as(header).isEqualTo(Reply.fresh(7));

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.JsonValues;
@@ -28,6 +27,13 @@ final class StationReadings {
     /** GBFS lets a feed be this far behind its stations. */
     private static final long FEED_LAG_MILLIS = 300_000;
 
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    /** How far ahead a wrong time zone can put a new report. */
+    private static final long LEAST_ZONE_MILLIS = HOUR_MILLIS / 2;
+
+    private static final long MOST_ZONE_MILLIS = 14 * HOUR_MILLIS + SKEW_MILLIS;
+
     /**
      * What the feed says of a station.
      *
@@ -39,6 +45,10 @@ final class StationReadings {
     private record Sent(Statement statement, long dateMillis, long copyMillis, long reportMillis) {}
 
     private final Map<String, Sent> lastSent = new HashMap<>();
+
+    /** Each station's last report that was far ahead. It must not turn fresh when its time comes. */
+    private final Map<String, Long> misdatedReports = new HashMap<>();
+
     private long misdatedMillis;
 
     /**
@@ -55,7 +65,8 @@ final class StationReadings {
             BiConsumer<String, String> problems)
             throws FeedException {
         long updatedMillis = updatedMillis(status, stations.values(), nowMillis);
-        requireReportsInZone(status, stations.values(), nowMillis);
+        noteMisdatedReports(stations, nowMillis);
+        requireReportsInZone(status, stations, nowMillis);
         lastSent.keySet().retainAll(stations.keySet());
         List<Uploader.Entry> entries = new ArrayList<>();
         stations.forEach((id, station) -> {
@@ -66,7 +77,7 @@ final class StationReadings {
                 return;
             }
             try {
-                Statement statement = statementOf(station, updatedMillis, nowMillis);
+                Statement statement = statementOf(id, station, updatedMillis, nowMillis);
                 long lastReportMillis = last == null ? 0 : last.reportMillis;
                 long reportMillis = Double.isNaN(statement.value) ? lastReportMillis : statement.statedMillis;
                 if (reportMillis < lastReportMillis) {
@@ -106,17 +117,39 @@ final class StationReadings {
         return millis;
     }
 
-    /** In a zone east of the true one, live stations report from the future, and those that look current have been silent for hours. */
-    private static void requireReportsInZone(FeedFile status, Collection<JsonNode> stations, long nowMillis)
+    private void noteMisdatedReports(Map<String, JsonNode> stations, long nowMillis) {
+        misdatedReports.keySet().retainAll(stations.keySet());
+        stations.forEach((id, station) -> {
+            long millis = reportedMillis(station).orElse(0);
+            if (millis > nowMillis + LEAST_ZONE_MILLIS) {
+                misdatedReports.put(id, millis);
+            }
+        });
+    }
+
+    private boolean isMisdated(String id, long reportedMillis, long nowMillis) {
+        return reportedMillis > nowMillis + SKEW_MILLIS || reportedMillis == misdatedReports.getOrDefault(id, -1L);
+    }
+
+    /**
+     * In a zone east of the true one, live stations report from the future, and those that look current have been silent for hours. A
+     * quiet station that has given a reading counts against that, so that a few wrong clocks are no majority at night.
+     */
+    private void requireReportsInZone(FeedFile status, Map<String, JsonNode> stations, long nowMillis)
             throws FeedException {
-        long[] recent = stations.stream()
-                .flatMapToLong(station -> reportedMillis(station).stream())
-                .filter(reported -> reported >= nowMillis - FEED_LAG_MILLIS)
-                .toArray();
-        long future = LongStream.of(recent)
-                .filter(reported -> reported > nowMillis + SKEW_MILLIS)
-                .count();
-        if (future > 1 && 2 * future > recent.length) {
+        int future = 0;
+        int plausible = 0;
+        for (Map.Entry<String, JsonNode> station : stations.entrySet()) {
+            String id = station.getKey();
+            long millis = reportedMillis(station.getValue()).orElse(0);
+            if (millis > nowMillis + SKEW_MILLIS && millis <= nowMillis + MOST_ZONE_MILLIS) {
+                future++;
+            } else if (!isMisdated(id, millis, nowMillis)
+                    && (millis >= nowMillis - HOUR_MILLIS || lastSent.containsKey(id))) {
+                plausible++;
+            }
+        }
+        if (future > 1 && future > plausible) {
             throw new FeedException(
                     status.url(),
                     "has a last_reported in the future for most live stations; check the publisher's time zone, and this machine's clock");
@@ -124,7 +157,7 @@ final class StationReadings {
     }
 
     /** A closure is the publisher's statement, and holds as of the file. A closed station itself has often been silent for weeks. */
-    private static Statement statementOf(JsonNode station, long updatedMillis, long nowMillis) throws Unusable {
+    private Statement statementOf(String id, JsonNode station, long updatedMillis, long nowMillis) throws Unusable {
         if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
             return new Statement(Double.NaN, updatedMillis);
         }
@@ -135,7 +168,7 @@ final class StationReadings {
         }
         long reportedMillis =
                 reportedMillis(station).orElseThrow(() -> new Unusable("has no time since 2000 in last_reported"));
-        if (reportedMillis > nowMillis + SKEW_MILLIS) {
+        if (isMisdated(id, reportedMillis, nowMillis)) {
             throw new Unusable("has a last_reported in the future");
         }
         return new Statement(value, reportedMillis);

@@ -119,7 +119,9 @@ public final class MqttBridge implements AutoCloseable {
     private void takeUndated(Message message) {
         // The durable subscription gets the same message, and reports what is wrong with it.
         for (Sample sample : reader.read(message, _ -> {})) {
-            if (sample.sentMillis().isEmpty() && !message.retained()) {
+            if (sample.sentMillis().isPresent()) {
+                arrivals.noteDated(sample.sensor(), sample.sentMillis().getAsLong() - sample.ageMillis(), message);
+            } else if (!message.retained()) {
                 queue.add(entryOf(sample, arrivals.dateMillis(sample.sensor(), message), message.origin()));
             }
         }

@@ -116,6 +116,27 @@ class StationReadingsTest {
                 .hasMessageContaining("time zone");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3600, 86_400})
+    void twoWrongClocksDoNotStopAQuietFeed(int ahead) throws FeedException {
+        String quiet = open(3, 9, NOW - 9000) + "," + open(4, 9, NOW - 9000);
+        read(NOW - 10, quiet);
+
+        assertThat(read(
+                        NOW,
+                        String.join(",", open(1, 9, NOW + ahead), open(2, 9, NOW + ahead), quiet, open(5, 0, NOW))))
+                .contains(PushedReading.of("5", 0, 1000 * NOW));
+        assertThat(problems).hasSize(2);
+    }
+
+    @Test
+    void aReportThatWasFarAheadDoesNotTurnFresh() throws FeedException {
+        read(NOW, open(1, 9, NOW + 7200));
+        nowSeconds += 7200;
+
+        assertThat(read(nowSeconds, open(1, 9, NOW + 7200))).isEmpty();
+    }
+
     private static String open(int id, int bikes, long reported) {
         return "{'station_id': %d, 'num_bikes_available': %d, 'last_reported': %d}".formatted(id, bikes, reported);
     }

@@ -30,6 +30,24 @@ class ConnectionPartsTest {
     }
 
     @Test
+    void aMessageWithNoTimeStaysAfterADatedOneUnlessThatIsFarAhead() {
+        SetClock clock = new SetClock();
+        long start = clock.wallMillis();
+        Message message = new Message("any", new byte[0], false, start, null);
+        ArrivalTimes times = new ArrivalTimes(clock);
+        clock.advance(900);
+
+        times.noteDated("exact", start + 600, message);
+        times.noteDated("exact", start - 60_000, message);
+        times.noteDated("whole", start, message);
+        times.noteDated("wrong", start + 60_000, message);
+
+        assertThat(times.dateMillis("exact", message)).isEqualTo(start + 601);
+        assertThat(times.dateMillis("whole", message)).isEqualTo(start + 999);
+        assertThat(times.dateMillis("wrong", message)).isEqualTo(start);
+    }
+
+    @Test
     void aMessageWithNoTimeIsDatedByTheLastPingThatWasAnsweredBeforeIt() {
         SetClock clock = new SetClock();
         Pings pings = new Pings(clock.wallMillis());

@@ -93,6 +93,23 @@ class MessageReaderTest {
         assertThat(problems).singleElement().asString().contains("has a time that is no");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "1970-01-01 00:00:05, true",
+        "0000-00-00 00:00:00, true",
+        "Thu Jan  1 00:00:05 1970, true",
+        "'', true",
+        "2027-01-14 08:00:00.1970, false"
+    })
+    void onlyAnUnsetClockGivesWayToTheNetworksTime(String time, boolean unset) {
+        String uplink =
+                "{'time': '2027-01-15T08:00:00Z', 'deviceInfo': {'devEui': 'a'}, 'fPort': 1, 'object': {'level': 7, 'time': '"
+                        + time + "'}}";
+
+        assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", uplink))
+                .isEqualTo(unset ? List.of(new Sample("a", 7, EIGHT, 0)) : List.of());
+    }
+
     @Test
     void anAgeIsNotTakenOffTheTimeOfMeasurement() {
         assertThat(read(MessageFormat.JSON, "", "", "{'id': 'a', 'value': 7, 'time': 1800000000, 'age': 60}"))

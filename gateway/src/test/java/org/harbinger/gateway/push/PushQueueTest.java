@@ -83,6 +83,21 @@ class PushQueueTest {
     }
 
     @Test
+    void batchesGrowWhereASmallOneIsNoQuicker() throws InterruptedException {
+        List<Integer> sizes = new ArrayList<>();
+        PushQueue queue = queueTo(readings -> {
+            clock.advance(2200);
+            sizes.add(readings.size());
+            return CompletableFuture.completedFuture(new BulkReport(readings.size(), 0, 0, List.of()));
+        });
+        IntStream.range(0, 5000).forEach(n -> queue.add(entry(n)));
+
+        queue.saveNext();
+
+        assertThat(sizes).isSorted().hasSize(6);
+    }
+
+    @Test
     void batchesShrinkToWhatAThinLinkCarries() throws InterruptedException {
         List<Integer> sizes = new ArrayList<>();
         PushQueue queue = queueTo(readings -> {

@@ -1,6 +1,10 @@
 package org.harbinger.server.routes;
 
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.index.IndexNode;
@@ -21,9 +25,15 @@ public final class ReadingsRoute {
                     // Each try of each batch judges the key again.
                     return new RequestArrival(
                                     node.clock(), 0, _ -> request.requireStillAllowed(), RequestArrival.Terms.NONE)
-                            .during(() -> push(node, request, gateway));
+                            .during(() -> push(node, request, gateway))
+                            .with(HttpHeaderNames.DATE, agreedDate(node));
                 })
                 .withBodyUpTo(JsonLines.MAX_BYTES);
+    }
+
+    /** Senders date readings by it, so it is the time that judges them, which this machine's clock may be far from. */
+    private static String agreedDate(IndexNode node) {
+        return DateFormatter.format(Date.from(Instant.ofEpochMilli(node.clock().wallMillis())));
     }
 
     /** A batch cannot be taken out of the shards' queues. So it is awaited, and stays charged to its caller, even if the client leaves. */
