@@ -19,6 +19,7 @@ We ran 100 random fleets of 30 to 200 gauges, with periods of 2 to 30 minutes an
 
 A second rival, in which the slope had ended earlier, took the 9.6% to 8.9%, and was left out. Five times the rival's weight gained about as little.
 We chose the form that never turns steps into a slope, because for a whole period no reading tells those apart. With sudden rises, its figures are those of 0.3.0.
+That held only for readings in order, so [a steady pace now needs a district that was already moving](bugs/batched-pushes-erase-flood.md). The table is from before that.
 
 **What is left.** The end of a slope still takes part of a period to show. Three of the 100 fleets at some time rejected over a tenth of their gauges after the second period, where 49 did before.
 The one that we examined pushed every two minutes. Its rise had been learnt as each gauge's own swing, so its forecasts stayed very wide for over an hour.

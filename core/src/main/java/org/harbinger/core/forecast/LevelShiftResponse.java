@@ -361,7 +361,9 @@ final class LevelShiftResponse extends ShiftResponse {
         int turns = hypothesis.turnsSince(fromMillis);
         // For a whole period a step fits the same readings as a slope would, so steps give way only to rest.
         boolean doubtful = hypothesis.slopesAfter(fromMillis) ? turns > 0 : stayed && turns > 1;
-        if (!doubtful || follows < 0.5f) {
+        // A step's first readings can pass for a slope, which must not be spread back over a time of rest.
+        boolean backdates = !stayed && hypothesis.pace(fromMillis) == 0;
+        if (!doubtful || backdates || follows < 0.5f) {
             return null;
         }
         float pace = stayed ? 0 : 1000 * gone / Math.max(gain, 0.5f) / ageMillis;

@@ -7,10 +7,13 @@ import static org.harbinger.core.forecast.Town.START;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
@@ -37,6 +40,12 @@ class PushingFleetsTest {
                 .isLessThan(0.05);
         assertThat(worst(seed -> rejectedByABacklog(seed, LearningRules.CREDULOUS)))
                 .isGreaterThan(0.5);
+    }
+
+    @Test
+    void pushesInBatchesEraseNoFlood() {
+        assertThat(worst(seed -> rejectedInBatches(seed, LearningRules.CURRENT)))
+                .isLessThan(0.05);
     }
 
     @Test
@@ -118,6 +127,25 @@ class PushingFleetsTest {
         }
         backlog.forEach(gauges::deliverLate);
         return rejected(gauges, 1) - before;
+    }
+
+    /** The share of flooded gauges that are rejected once a third have pushed, in batches that keep no order. */
+    static double rejectedInBatches(int seed, LearningRules rules) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long flood = START + 6 * HOUR + random.nextLong(10 * MINUTE);
+        PushingGauges gauges = fleet(random, flood, 1, 1, rules);
+        deliverInBatches(gauges, gauges.pushes(10 * MINUTE, 0.01, flood + 200_000), random);
+        return rejected(gauges, 0.5);
+    }
+
+    static void deliverInBatches(PushingGauges gauges, List<Push> pushes, SplittableRandom random) {
+        TreeMap<Long, List<Push>> batches = pushes.stream()
+                .collect(Collectors.groupingBy(push -> push.millis() / 100_000, TreeMap::new, Collectors.toList()));
+        for (List<Push> batch : batches.values()) {
+            gauges.town.now = batch.getLast().millis();
+            Collections.shuffle(batch, random);
+            batch.forEach(gauges::deliverLate);
+        }
     }
 
     /** The most that any gauge's chance differs in a copy, such as a split, a compaction or a restart makes. */
