@@ -16,7 +16,7 @@ We drew 300 random fleets of states and counts for each of seven ways of recordi
 - Always hold a value until the next row. That cannot invert, but samples an hour apart would teach that nothing changes for 59 minutes.
 - Always require an option. That breaks every import that works today.
 - Loosen the tenth. With frequent heartbeats half of the early rows are repeats, as among sparse samples, so no threshold separates them.
-- Test what samples must do. They are taken whatever the value does, so an early one cannot be likelier to differ than a late one, and their repeats keep to no clock of their own. The counts are taken within each sensor and then added, so that a busy sensor with short gaps does not pass for a log.
+- Test what samples must do. They are taken whatever the value does, so an early one cannot be likelier to differ than a late one, and their repeats keep to no clock of their own. The counts are taken within each sensor and then added, so that a busy sensor with short gaps does not pass for a log. Busy hours need [the same care](bugs/slower-night-polls-pass-for-log.md).
 
 **What is left ambiguous.** Evenly spaced states that mostly differ may be a timer's log or slow samples of a cycle. They are refused until `--rows` settles it. Even as declared samples they would teach a flip at once, so each change is put at a random moment in its gap.
 

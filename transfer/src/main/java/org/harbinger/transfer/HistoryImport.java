@@ -219,7 +219,7 @@ public final class HistoryImport {
         Refusal.require(
                 !sample.sampling.isAmbiguous(),
                 "--rows",
-                "is needed: most " + kind.name() + " rows differ from the one before, and their times do not show why."
+                "is needed: the " + kind.name() + " rows could be samples or a log of changes."
                         + " Give --rows changes if each was written when the value changed, or else --rows samples");
         if (sample.sampling.isLog()) {
             report.note("The %s rows are a log of changes, so each value holds until the next row.", kind.name());

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * @param unevenRepeats the same, of all rows of sensors that keep to no period
  * @param heartbeats of the repeats after an early change, those that come one period after the last repeat
  * @param excess how many more early rows are changes than would be if gaps and changes had nothing to do with each other
- * @param excessVariance of that, by chance
+ * @param localExcess how many more are changes than the rows next to them, of those that are early beside both of these
  */
 record RowEvidence(
         Share changes,
@@ -25,8 +25,8 @@ record RowEvidence(
         Share earlyRepeats,
         Share unevenRepeats,
         Share heartbeats,
-        double excess,
-        double excessVariance) {
+        Excess excess,
+        Excess localExcess) {
     static final RowEvidence NONE = of(History.ofSamples(new long[0], new double[0]));
 
     private static final int ENOUGH_ROWS = 20;
@@ -54,6 +54,18 @@ record RowEvidence(
         }
     }
 
+    /** How many more changes some rows have than expected, and the variance of that by chance. */
+    record Excess(long rows, double changes, double variance) {
+        Excess plus(Excess other) {
+            return new Excess(rows + other.rows, changes + other.changes, variance + other.variance);
+        }
+
+        /** 1 or -1 if it is surely over or under zero, and else 0. */
+        int sign() {
+            return Math.abs(changes) > SURE * Math.sqrt(variance) + 1 ? (int) Math.signum(changes) : 0;
+        }
+    }
+
     /** A row, by how far it is from the one before. */
     private record Step(long atMillis, long gapMillis, double size) {
         boolean changed() {
@@ -77,6 +89,7 @@ record RowEvidence(
         Share changes = share(steps, Step::changed);
         Share earlyChanges = share(early, Step::changed);
         double usual = (double) changes.some / Math.max(1, changes.all);
+        double variance = usual * (1 - usual);
         return new RowEvidence(
                 changes,
                 earlyChanges,
@@ -84,8 +97,11 @@ record RowEvidence(
                 repeats(early, least),
                 repeats(uneven, least),
                 heartbeats(uneven, isEarly),
-                earlyChanges.some - usual * early.size(),
-                usual * (1 - usual) * early.size() * (steps.size() - early.size()) / Math.max(1, steps.size() - 1));
+                new Excess(
+                        early.size(),
+                        earlyChanges.some - usual * early.size(),
+                        variance * early.size() * (steps.size() - early.size()) / Math.max(1, steps.size() - 1)),
+                localExcess(steps, variance));
     }
 
     RowEvidence plus(RowEvidence other) {
@@ -96,13 +112,13 @@ record RowEvidence(
                 earlyRepeats.plus(other.earlyRepeats),
                 unevenRepeats.plus(other.unevenRepeats),
                 heartbeats.plus(other.heartbeats),
-                excess + other.excess,
-                excessVariance + other.excessVariance);
+                excess.plus(other.excess),
+                localExcess.plus(other.localExcess));
     }
 
     /** Samples repeat a value about as often as they move by the least step, and their repeats keep no time of their own. */
     boolean showsLog() {
-        return excess > SURE * Math.sqrt(excessVariance) + 1
+        return (excess.sign() > 0 && localExcess.sign() > 0)
                 || earlyRepeats.isUnder(0.1)
                 || unevenRepeats.isUnder(0.1)
                 || heartbeats.isOver(0.7);
@@ -110,8 +126,28 @@ record RowEvidence(
 
     /** Whether the early rows repeat a value more often than the others, or there are many rows and none is an early change. */
     boolean showsSamples() {
-        return excess < -SURE * Math.sqrt(excessVariance) - 1
-                || (earlyChanges.some == 0 && changes.some >= ENOUGH_ROWS && changes.isUnder(0.5));
+        return excess.sign() < 0 || (earlyChanges.some == 0 && changes.some >= ENOUGH_ROWS && changes.isUnder(0.5));
+    }
+
+    /** Whether rows come sooner when values move, on no schedule, and nothing shows which is the cause of the other. */
+    boolean hintsAtLog() {
+        return excess.sign() > 0 && localExcess.sign() == 0 && 10 * localExcess.rows > excess.rows;
+    }
+
+    /** Polls may be quicker in the hours when values move. Rows next to each other share their hour, so that cancels out. */
+    private static Excess localExcess(List<Step> steps, double rowVariance) {
+        long rows = 0;
+        double changes = 0;
+        for (int i = 1; i + 1 < steps.size(); i++) {
+            Step step = steps.get(i);
+            List<Step> beside = List.of(steps.get(i - 1), steps.get(i + 1));
+            if (2 * step.gapMillis < Math.min(beside.getFirst().gapMillis, beside.getLast().gapMillis)) {
+                rows++;
+                changes += (step.changed() ? 1 : 0) - share(beside, Step::changed).some / 2.0;
+            }
+        }
+        // The mean of two rows has half the variance of one.
+        return new Excess(rows, changes, 1.5 * rowVariance * rows);
     }
 
     private static List<Step> stepsOf(History history) {

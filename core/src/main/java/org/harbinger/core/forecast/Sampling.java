@@ -42,9 +42,10 @@ public final class Sampling {
         return shownBy(all) == Rows.CHANGES;
     }
 
-    /** Whether some rows could be either, and would teach as samples that a state is likelier to flip than to stay. */
+    /** Whether some rows could be either, and hint at a log or would teach as samples that a state is likelier to flip than to stay. */
     public boolean isAmbiguous() {
-        return twoStates && ofOpenSensors() == null && open.changes().isSurelyOver(0.5);
+        boolean inverts = twoStates && open.changes().isSurelyOver(0.5);
+        return ofOpenSensors() == null && (inverts || open.hintsAtLog());
     }
 
     /**

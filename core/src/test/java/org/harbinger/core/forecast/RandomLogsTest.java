@@ -5,8 +5,10 @@ import static org.harbinger.core.forecast.Town.DAY;
 import static org.harbinger.core.forecast.Town.MINUTE;
 import static org.harbinger.core.forecast.Town.START;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -46,6 +48,28 @@ class RandomLogsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"TWO_STATE", "COUNT"})
+    void pollsThatSlowDownInQuietHoursAreSamples(Family family) {
+        assertThat(IntStream.range(0, 20).filter(seed -> misreadNights(seed, family) > 0.1))
+                .isEmpty();
+    }
+
+    @Test
+    void busySpellsOfUnevenRowsThatShowNothingElseAreAmbiguous() {
+        SplittableRandom random = new SplittableRandom(1);
+        NavigableMap<Long, Integer> rows = new TreeMap<>();
+        int value = 0;
+        for (long at = START; at < START + 7 * DAY; ) {
+            value += random.nextDouble() < (isDay(at) ? 0.6 : 0.05) ? 1 : 0;
+            rows.put(at, value);
+            at += isDay(at) ? random.nextLong(2 * MINUTE, 29 * MINUTE) : 60 * MINUTE;
+        }
+        Sampling sampling = new Sampling(Family.COUNT, null);
+        sampling.note(rowsAt(rows.navigableKeySet(), rows));
+        assertThat(sampling.isAmbiguous()).isTrue();
+    }
+
     @Test
     void samplesOfACycleThatMostlyDifferDoNotTeachThatItFlipsAtOnce() {
         SplittableRandom random = new SplittableRandom(1);
@@ -80,6 +104,38 @@ class RandomLogsTest {
                         () -> record(changes(family, stays, random), recording, period, share, random))
                 .limit(30)
                 .toList();
+        return misread(fleet, family, recording);
+    }
+
+    /** The same, for polls that are quicker by day, when values move. They are punctual, or not, or at random times. */
+    static double misreadNights(int seed, Family family) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long byDay = MINUTE * random.nextInt(10, 25);
+        long byNight = byDay * random.nextInt(3, 6);
+        double busy = random.nextDouble(0.02, 0.2);
+        List<History> fleet = new ArrayList<>();
+        while (fleet.size() < 30) {
+            NavigableMap<Long, Integer> values = new TreeMap<>();
+            int value = 0;
+            for (long at = START; at < START + 7 * DAY; at += MINUTE) {
+                if (at == START || random.nextDouble() < (isDay(at) ? busy : busy / 20)) {
+                    value = next(family, value, random);
+                    values.put(at, value);
+                }
+            }
+            TreeSet<Long> times = new TreeSet<>();
+            for (long at = START; at < START + 7 * DAY; ) {
+                times.add(at);
+                double wait =
+                        seed % 3 == 0 ? 1 : seed % 3 == 1 ? random.nextDouble(0.8, 1.2) : random.nextExponential();
+                at += 1 + (long) (wait * (isDay(at) ? byDay : byNight));
+            }
+            fleet.add(rowsAt(times, values));
+        }
+        return misread(fleet, family, Recording.POLLS);
+    }
+
+    private static double misread(List<History> fleet, Family family, Recording recording) {
         Sampling sampling = new Sampling(family, null);
         fleet.forEach(sampling::note);
         return sampling.isAmbiguous()
@@ -95,9 +151,17 @@ class RandomLogsTest {
         int value = random.nextInt(2);
         for (long at = START; at < START + 3 * DAY; at += stays.getAsLong()) {
             changes.put(at, value);
-            value += value == 0 || (family == Family.COUNT && random.nextBoolean()) ? 1 : -1;
+            value = next(family, value, random);
         }
         return changes;
+    }
+
+    private static int next(Family family, int value, SplittableRandom random) {
+        return value + (value == 0 || (family == Family.COUNT && random.nextBoolean()) ? 1 : -1);
+    }
+
+    private static boolean isDay(long millis) {
+        return millis % DAY < 780 * MINUTE;
     }
 
     private static History record(
@@ -120,6 +184,10 @@ class RandomLogsTest {
                 case RANDOM_SAMPLES -> at + 1 + (long) (period * random.nextExponential());
             };
         }
+        return rowsAt(times, changes);
+    }
+
+    private static History rowsAt(NavigableSet<Long> times, NavigableMap<Long, Integer> changes) {
         return History.ofSamples(
                 times.stream().mapToLong(at -> at).toArray(),
                 times.stream()
