@@ -25,6 +25,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [any-threshold](any-threshold.md): A sketch of each sensor's distribution served any threshold from a cache. It missed its target on real servers, and its error had no bound. **Partly replaced** by [bounded-chances](bounded-chances.md).
 - [bounded-chances](bounded-chances.md): A cached probability is used only once it is shown to be within 0.04 of the full forecast. Scattered thresholds became cheaper, and sliders and later times dearer.
 - [history](history.md): The import works out whether a history holds samples or only changes. A stuck sensor keeps its probability, but is labelled unchecked.
+- [unseen-turns](unseen-turns.md): A district believed in a wave that no reading could refute, so a rise that had ended went on. A rival hypothesis now ends it.
 
 ## Choosing what to read
 
@@ -49,6 +50,9 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [old-evidence](old-evidence.md): A sensor whose evidence is older than `max_age_s` is read or labelled unchecked, however sure its forecast is.
 - [stays](stays.md): The time of a sensor's last move is stored by itself, so that a reading from the old place never counts at the new one.
 - [suspend](suspend.md): Any step of the wall clock is taken for a suspend of the machine. It ends every verification, and never refills a budget.
+- [reading-order](reading-order.md): One rule, on intervals of time, orders all that a sensor says. It replaced the special cases for each channel.
+- [proof-that-an-arm-ended](proof-that-an-arm-ended.md): An arm keeps its reserve until the device proves its end, and is a lease at its gateway.
+- [a-devices-past-hour](a-devices-past-hour.md): A battery's past hour follows it when a sensor joins, and through a restore.
 
 ## Searches
 
@@ -58,6 +62,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [watches](watches.md): Nearby watches share one repeated search, which returns only what has changed. That met the targets for delay and bytes, but took more CPU than polling.
 - [cost-of-watches](cost-of-watches.md): Watches stopped offering reads to full gateways, and are charged what they cost. The limit on connections falls on the caller that holds the most.
 - [client-labels](client-labels.md): The clients now apply the kind's age limit when a verification runs out, and no longer show a moved sensor's new reading at its old place.
+- [one-order-for-top](one-order-for-top.md): `top` ranks by one order, and late matches give way once, after every merge.
 
 ## Query speed
 
@@ -101,6 +106,9 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [five-voters](five-voters.md): Groups have up to five voters, and change members by joint consensus. They outlive two failures, for half as much heap again and nearly twice the disk.
 - [consistent-reads](consistent-reads.md): Any replica may answer a search, once it holds a lease or the leader has confirmed that it is current. Leases were first rejected, and built once confirmations were most of the latency.
 - [reads-without-a-leader](reads-without-a-leader.md): A replica can also prove that it is current by asking a majority, so answers stay complete during an election.
+- [sync-marks](sync-marks.md): Every block of the log gets a synced mark, so damage cannot pass for a torn write. It costs a second fsync.
+- [snapshot-over-longer-log](snapshot-over-longer-log.md): A suspected loss of entries beyond an offered snapshot was staged, and does not happen.
+- [one-bad-disk](one-bad-disk.md): What keeps a full, slow or hung disk from costing more than a dead server.
 
 ## Writes
 
@@ -120,6 +128,10 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [generations](generations.md): Clients and gateways refuse those old servers once they have seen the recovered cluster's higher number. One that has seen only the old cluster is not protected.
 - [what-a-backup-covers](what-a-backup-covers.md): A mark in the metadata shows whether any sensor was added after a backup. Only a backup with that mark can make up for a loss of unknown sensors.
 - [rolling-upgrades](rolling-upgrades.md): Messages, log entries and folders carry a cluster version, so servers can be upgraded one at a time, and put back until the operator finalizes.
+- [naming-histories](naming-histories.md): Each history has a name, so an old copy or a rival recovery cannot win. A lone folder cannot vouch for itself.
+- [waiting-for-holders](waiting-for-holders.md): The old cluster waits for the metadata's holders again. The price is an operator's command after a power cut beside a dead server.
+- [numbers-across-clusters](numbers-across-clusters.md): How `seq` and `version` keep rising from one cluster to the next.
+- [missing-sensors](missing-sensors.md): What the cluster says while sensors are missing, and why forced metadata vouches for no backup.
 
 ## Placement and scale
 
@@ -143,6 +155,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [gbfs-feeds](gbfs-feeds.md): A bike station's count is dated by its own last report, and not by the download, so a frozen feed does not look fresh.
 - [import](import.md): An import checks the whole file before it sends anything, and running it again does not undo the operator's changes. **Partly replaced** by [declared-imports](declared-imports.md).
 - [declared-imports](declared-imports.md): An import goes by cells, headers and options, and asks when a file leaves a doubt. Its guesses from titles and comments had refused many ordinary files.
+- [samples-or-changes](samples-or-changes.md): How an import tells samples from a log of changes.
+- [mqtt-subscriber](mqtt-subscriber.md): Why the bridge has an MQTT subscriber of its own, and dates messages by pings.
 
 ## Tools and security
 
@@ -182,6 +196,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [upgrade-to-0.3.0](upgrade-to-0.3.0.md): Nine real clusters of the three earlier releases were stopped during splits and upgraded. None lost anything, and their replicas agreed.
 - [checking-the-last-changes](checking-the-last-changes.md): A reading of the last changes of 0.3.0 found two changed tests sound, and one more way for `top` to skip a nearer match, which is fixed.
 - [final-burn](final-burn.md): The random fault test before 0.3.0, with what each failed seed was traced to.
+- [checking-0.3.0-and-its-fixes](checking-0.3.0-and-its-fixes.md): Three checks of 0.3.0 and seven of its first fixes: what they found, what held, which tests changed, and what is untried.
 
 ## Figures of releases
 

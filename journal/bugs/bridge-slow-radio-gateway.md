@@ -1,0 +1,13 @@
+# A ChirpStack uplink through a radio gateway with a slow clock is dropped in silence, so a flood is missed (open)
+
+An independent check found it on real processes, and `lab/bugs/connectors/bridge_slow_radio_gateway.py` shows it. The cause comes from reading the code.
+
+**Promise:** P111, P22. docs/sensors/mqtt.md does state that the earlier time counts, but not this effect.
+
+**Steps:** A weir sends 0.3 m. It then sends 2.5 m, with a `time` 30 minutes slow and a true nsTime. --control has true times.
+
+**Got:** the weir stays rejected at 0.0004 for 1.5 m or more, with no warning.
+
+**Cause:** MessageFormat.timeOf takes the earliest time, so the cluster counts the uplink as late, and goes on trusting the older value.
+
+**What was tried.** No fix yet. The script is expected to fail.

@@ -1,0 +1,15 @@
+# The feed gateway ignores a Retry-After that is a date (open)
+
+An independent check found it on real processes, and `lab/bugs/inputs/gbfs-retry-after-date.py` shows it. The cause comes from reading the code.
+
+**Page:** docs/sensors/gbfs.md: after a failure it tries again "when the publisher's Retry-After says". RFC 9110 allows seconds or a date.
+
+**Steps:** A feed with a ttl of 1 s answers 429, with a Retry-After date ten minutes ahead.
+
+**Expected:** No further request in the next 12 s.
+
+**Got:** One each second.
+
+**Cause:** FeedClient.retryAfter reads only digits.
+
+**What was tried.** No fix yet. The script is expected to fail.

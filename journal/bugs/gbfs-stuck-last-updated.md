@@ -1,0 +1,15 @@
+# If last_updated stands still while the stations go on reporting, every station is unchecked and the log is silent (open)
+
+An independent check found it on real processes, and `lab/bugs/inputs/gbfs-stuck-last-updated.py` shows it. The cause comes from reading the code.
+
+**Page:** docs/sensors/gbfs.md: "A count is dated by its station's last_reported". If all stations are unchecked, the page says to read the gateway's log.
+
+**Steps:** last_updated is three days old in every copy. A station with 12 bikes has a current last_reported.
+
+**Expected:** The station is a match, or the log names last_updated as the trouble.
+
+**Got:** It is unchecked with an age of three days, and there is no warning.
+
+**Cause:** StationReadings.dateOf caps each date at the file's last_updated. Only the journal says so, and nothing is logged.
+
+**What was tried.** No fix yet. The script is expected to fail.
