@@ -24,3 +24,10 @@ Marks count towards a segment's size, so the bound on the log's disk space stand
 | A damaged `server` file | It passed for an empty folder's, and so [lost the cluster version](bugs/damaged-server-file-lowers-version.md). |
 
 **Cost.** A write waits for two fsyncs in turn on each replica, where it waited for one. Records still share them, so a busy server writes larger blocks and not more.
+
+On three servers that share one idle machine of 32 cores, a lone `PUT` of a sensor took 22.1 ms (20.3 to 22.7), where 0.3.0 took 19.6 (17.6 to 20.6). A load of 20,000 took 1.82 s, against 1.74.
+Those are medians of three alternating runs of 79b4cc5a, so they include the other fixes up to there.
+A slow disk counts twice: with fsyncs of 1.5 s on one of the two servers that are left, the first leaders came after 16 s in place of 8, and [some groups then had none for over 40 s](bugs/slow-disk-beside-dead-server.md).
+
+**What it disturbed.** The second fsync shifts every simulation's timing, which showed five tests that hang on luck. Two expected failures passed, two planted bugs went uncaught in the drill `CUT_OFF`,
+and `UnequalServersTest` saw one late move. Later changes flipped the last three back; their causes are not traced. The planted early acknowledgement now also turns the marks off, since they caught it before the checker could.

@@ -1,15 +1,17 @@
 #!/usr/bin/env python3
 """When a server dies while another's disk is slow, groups go without a leader for half a minute or more.
 
-Promises: P115 and P118 (docs/operating/copies-and-zones.md: three servers survive the loss of one by themselves).
+Promise: docs/operating/copies-and-zones.md (three servers survive the loss of one by themselves). No page gives a
+time for that beside a slow disk, so the limit is the script's own.
 
 Steps: three servers. The fsyncs of s2 take 1.5 s (a shim that needs `cc`; FSYNC_MS), far from the 10 s at which a disk
 counts as failing. s3 is killed.
 Expected: s1 and s2 elect leaders after a few fsyncs (the script allows 40 s).
 Got: some groups stay without one. `status` does not name the slow disk. With --control no disk is slow.
 
-Likely cause: Elections.send sends a candidacy and a ballot only once they are durable. That takes longer than
-RaftCore.ELECTION_TICKS, which never grows, so a ballot mostly arrives after its candidate has given up that term.
+Cause: not traced. Groups lose their leaders in a second wave, 12 to 17 s after the death, and the slow server ends up
+leading many, which suggests that leaders hand over to it. Each election waits for several of its fsyncs. 0.3.0 has both
+waves too, but settles in about 30 s. Syncing a mark for each block of the log may be what has made them longer.
 """
 
 import os
