@@ -32,7 +32,7 @@ record RowEvidence(
     private static final int ENOUGH_ROWS = 20;
     /** In standard deviations. Each of thousands of sensors is tested, and few may be misjudged. */
     private static final double SURE = 4;
-    /** A message that was logged twice comes again within this time. */
+    /** A message that was logged twice comes again within this time, unless the rows show a longer delay. */
     private static final long ECHO_MILLIS = 30_000;
 
     /** So many rows of so many. */
@@ -162,8 +162,18 @@ record RowEvidence(
         return steps;
     }
 
+    /** Changes that come as soon as an echo go too. Otherwise the samples that were left would look like a log. */
     private static List<Step> withoutEchoes(List<Step> steps) {
-        long echoMillis = Math.min(ECHO_MILLIS, gapMillis(steps, 0.9) / 50);
+        long longerMillis = gapMillis(steps, 0.9);
+        List<Step> soon = steps.stream()
+                .filter(step -> 10 * step.gapMillis < longerMillis)
+                .toList();
+        List<Step> repeats = soon.stream().filter(step -> !step.changed()).toList();
+        long delayMillis = gapMillis(repeats, 0.5);
+        long timed = share(repeats, step -> isNear(step.gapMillis, delayMillis)).some;
+        boolean resends = 2 * repeats.size() > soon.size() || (timed > 2 && 3 * timed > repeats.size());
+        long echoMillis = Math.max(
+                Math.min(ECHO_MILLIS, longerMillis / 50), resends ? Math.min(2 * delayMillis, longerMillis / 10) : 0);
         return steps.stream().filter(step -> step.gapMillis > echoMillis).toList();
     }
 

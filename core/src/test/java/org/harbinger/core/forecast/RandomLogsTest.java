@@ -55,6 +55,13 @@ class RandomLogsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CHANGES", "CHANGES_AND_A_CLOCK"})
+    void aLogThatIsSentAgainAMinuteLaterIsALog(Recording recording) {
+        assertThat(IntStream.range(0, 20).filter(seed -> misreadResent(seed, recording) > 0.1))
+                .isEmpty();
+    }
+
     @Test
     void busySpellsOfUnevenRowsThatShowNothingElseAreAmbiguous() {
         SplittableRandom random = new SplittableRandom(1);
@@ -133,6 +140,26 @@ class RandomLogsTest {
             fleet.add(rowsAt(times, values));
         }
         return misread(fleet, family, Recording.POLLS);
+    }
+
+    /** The same, for bays that send some or all of their changes again after 35 to 90 s. */
+    static double misreadResent(int seed, Recording recording) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long delay = random.nextLong(35_000, 90_000);
+        double share = seed % 2 == 0 ? 1 : random.nextDouble();
+        LongSupplier stays = () -> MINUTE + (long) (25 * MINUTE * Math.exp(0.9 * random.nextGaussian()));
+        List<History> fleet = new ArrayList<>();
+        while (fleet.size() < 30) {
+            NavigableMap<Long, Integer> changes = changes(Family.TWO_STATE, stays, random);
+            History once = record(changes, recording, 60 * MINUTE, 0, random);
+            TreeSet<Long> times = new TreeSet<>();
+            IntStream.range(0, once.rows()).forEach(row -> times.add(once.timeMillis(row)));
+            for (long at : changes.keySet()) {
+                times.add(random.nextDouble() < share ? at + delay : at);
+            }
+            fleet.add(rowsAt(times, changes));
+        }
+        return misread(fleet, Family.TWO_STATE, recording);
     }
 
     private static double misread(List<History> fleet, Family family, Recording recording) {
