@@ -6,6 +6,6 @@
 
 **Cause.** A push cannot say that its value was a boolean, and only servers know the kind.
 
-**Fix.** Booleans are not pushed for siblings. The cost is that a two-state sibling whose value is a boolean learns only from its own reads.
+**Fix.** At first booleans were not pushed for siblings. Now [they go as booleans](sibling-bays-learn-nothing.md), which servers refuse unless the kind has two states.
 
 **Test.** `SharedReplyTest.onlyAValueThatAReadWouldGiveIsPushed`.

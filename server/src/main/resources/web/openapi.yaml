@@ -1084,7 +1084,8 @@ components:
       required: [id, taken_at]
       properties:
         id: {type: [string, integer]}
-        value: {type: number, description: "Required unless the sensor is out of service"}
+        value: {type: number, description: "Required unless the sensor is out of service, or state is given"}
+        state: {type: boolean, description: "In place of a value of 1 or 0. It is refused unless the kind has two states."}
         out_of_service: {type: boolean}
         taken_at: {type: string, format: date-time, description: "At most 5 s ahead, and a year back. A repeat must give the same."}
     BulkReport:

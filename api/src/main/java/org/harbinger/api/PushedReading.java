@@ -5,14 +5,20 @@ package org.harbinger.api;
  *
  * @param value NaN if it is out of service
  * @param takenAtMillis the Unix time at which it was measured. A repeat must give the same.
+ * @param isBoolean whether the value, 1 or 0, stands for true or false. Only a kind with two states takes those.
  */
-public record PushedReading(String id, double value, long takenAtMillis) {
+public record PushedReading(String id, double value, long takenAtMillis, boolean isBoolean) {
     /** Why a cluster with no gateways refuses a reading. It may be about to be restored, so a sender should keep the reading. */
     public static final String CLUSTER_IS_EMPTY = "no sensor has this id, since the cluster is empty";
 
     public PushedReading {
         Names.requireId("id", id);
         Refusal.require(!Double.isInfinite(value), "value", "must be a number");
+        Refusal.require(!isBoolean || value == 0 || value == 1, "value", "must be 0 or 1 for a boolean");
+    }
+
+    public PushedReading(String id, double value, long takenAtMillis) {
+        this(id, value, takenAtMillis, false);
     }
 
     /** Refuses NaN, which is more likely a failed measurement than a statement about service. */

@@ -142,7 +142,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     /**
      * A fault holds as of the answer, whatever the time of a sample beside it. A value is left out if servers would not take it from a
-     * read. That may be so for any boolean, since only they know whether its kind has two states.
+     * read. A boolean goes as one, since only they know whether its kind has two states.
      */
     private void share(String sibling, Reply reply, long sentMillis, long cachedMillis) {
         if (reply.result() == Result.RESULT_OUT_OF_SERVICE) {
@@ -153,8 +153,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         }
         long ageMillis =
                 reply.ageMillis().orElse(reply.result() == Result.RESULT_READING ? 0 : Payload.UNKNOWN_AGE_MILLIS);
-        if (ageMillis <= Payloads.OLDEST_USEFUL_MILLIS && !reply.isBoolean()) {
-            siblingValues.accept(PushedReading.of(sibling, reply.value(), sentMillis - ageMillis));
+        if (ageMillis <= Payloads.OLDEST_USEFUL_MILLIS && Double.isFinite(reply.value())) {
+            siblingValues.accept(new PushedReading(sibling, reply.value(), sentMillis - ageMillis, reply.isBoolean()));
         }
     }
 

@@ -45,7 +45,8 @@ class SharedReplyTest {
     void onlyAValueThatAReadWouldGiveIsPushed() throws IOException {
         assertThat(shared("{'ok': true, 'air': 3, 'at': 1799999990}"))
                 .containsExactly(PushedReading.of("air", 3, NOW - 10_000));
-        assertThat(shared("{'ok': true, 'air': false, 'at': 1799999990}")).isEmpty();
+        assertThat(shared("{'ok': true, 'air': false, 'at': 1799999990}"))
+                .containsExactly(new PushedReading("air", 0, NOW - 10_000, true));
         assertThat(shared("{'ok': true, 'air': 3, 'at': 1799990000}")).isEmpty();
     }
 

@@ -11,7 +11,7 @@ import tools.jackson.core.JsonGenerator;
 public final class PushLines {
     public static final String PATH = "/v1/readings";
 
-    private static final List<String> FIELDS = List.of("id", "value", "out_of_service", "taken_at");
+    private static final List<String> FIELDS = List.of("id", "value", "state", "out_of_service", "taken_at");
 
     private PushLines() {}
 
@@ -23,8 +23,12 @@ public final class PushLines {
                 "taken_at",
                 "is required: the time shows a repeat, and which reading is the newest");
         long takenAtMillis = fields.timeMillis("taken_at");
-        return fields.flag("out_of_service", false)
-                ? PushedReading.outOfService(fields.id("id"), takenAtMillis)
+        if (fields.flag("out_of_service", false)) {
+            return PushedReading.outOfService(fields.id("id"), takenAtMillis);
+        }
+        Refusal.require(!fields.has("state") || !fields.has("value"), "state", "cannot go with value");
+        return fields.has("state")
+                ? new PushedReading(fields.id("id"), fields.flag("state", false) ? 1 : 0, takenAtMillis, true)
                 : PushedReading.of(fields.id("id"), fields.number("value"), takenAtMillis);
     }
 
@@ -36,6 +40,8 @@ public final class PushLines {
                 json.writeStartObject().writeStringProperty("id", reading.id());
                 if (reading.isOutOfService()) {
                     json.writeBooleanProperty("out_of_service", true);
+                } else if (reading.isBoolean()) {
+                    json.writeBooleanProperty("state", reading.value() == 1);
                 } else {
                     json.writeNumberProperty("value", reading.value());
                 }

@@ -31,8 +31,8 @@ public final class ClusterDates implements Uploader.Destination {
         return serverMillis.get().thenCompose(secondMillis -> {
             long shiftMillis = aheadMillis(askedMillis - secondMillis - 1000, ownMillis.getAsLong() - secondMillis);
             return cluster.push(readings.stream()
-                    .map(reading ->
-                            new PushedReading(reading.id(), reading.value(), reading.takenAtMillis() - shiftMillis))
+                    .map(reading -> new PushedReading(
+                            reading.id(), reading.value(), reading.takenAtMillis() - shiftMillis, reading.isBoolean()))
                     .toList());
         });
     }

@@ -62,10 +62,13 @@ final class PushWriter {
         }
     }
 
-    /** One try at a push. It has no verdict if it is to be tried again. */
-    private record Pending(Push push, CompletableFuture<Optional<Verdict>> verdict) {}
+    /** A shard sees only numbers, so a boolean is judged here. */
+    private record Offer(Push push, boolean isBoolean) {}
 
-    private record Addressed(Push push, Row row, CompletableFuture<Optional<Verdict>> verdict) {}
+    /** One try at a push. It has no verdict if it is to be tried again. */
+    private record Pending(Push push, boolean isBoolean, CompletableFuture<Optional<Verdict>> verdict) {}
+
+    private record Addressed(Push push, boolean isBoolean, Row row, CompletableFuture<Optional<Verdict>> verdict) {}
 
     private final Host host;
     private final AtomicInteger openRequests = new AtomicInteger();
@@ -103,9 +106,11 @@ final class PushWriter {
         BulkRows.requireBatch(readings.size());
         List<Optional<Verdict>> early =
                 readings.stream().map(reading -> refuseTime(reading, nowMillis)).toList();
-        List<Push> pushes = IntStream.range(0, readings.size())
+        List<Offer> pushes = IntStream.range(0, readings.size())
                 .filter(i -> early.get(i).isEmpty())
-                .mapToObj(i -> pushOf(readings.get(i), gateway, nowMillis))
+                .mapToObj(i -> new Offer(
+                        pushOf(readings.get(i), gateway, nowMillis),
+                        readings.get(i).isBoolean()))
                 .toList();
         openRequests.incrementAndGet();
         return deadline.untilAll(pushes, UNSETTLED, open -> tryAll(open, deadline.arrival()))
@@ -137,11 +142,11 @@ final class PushWriter {
         return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
     }
 
-    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Push> pushes, RequestArrival arrival) {
+    private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Offer> pushes, RequestArrival arrival) {
         arrival.requireToken(metadata.topology().operatorTokenHash());
         new ClosedRows(metadata.topology()).requireOpen(List.of());
         List<Pending> pending = pushes.stream()
-                .map(push -> new Pending(push, new CompletableFuture<>()))
+                .map(offer -> new Pending(offer.push, offer.isBoolean, new CompletableFuture<>()))
                 .toList();
         if (!pending.isEmpty()) {
             arrival.noteSent();
@@ -199,7 +204,8 @@ final class PushWriter {
                         return List.of();
                     }
                     return IntStream.range(0, rows.size())
-                            .mapToObj(i -> new Addressed(pushes.get(i).push, rows.get(i), pushes.get(i).verdict))
+                            .mapToObj(i -> new Addressed(
+                                    pushes.get(i).push, pushes.get(i).isBoolean, rows.get(i), pushes.get(i).verdict))
                             .toList();
                 });
     }
@@ -218,7 +224,8 @@ final class PushWriter {
                                 : 0,
                         TreeMap::new,
                         Collectors.toList()));
-        byShard.forEach((group, all) -> {
+        byShard.forEach((group, offered) -> {
+            List<Addressed> all = group == 0 ? offered : refuseUnfitBooleans(offered, topology);
             for (int from = 0; from < all.size(); from += PushQueues.ENTRY_PUSHES) {
                 List<Addressed> batch = all.subList(from, Math.min(all.size(), from + PushQueues.ENTRY_PUSHES));
                 var _ = Futures.attempt(() -> group == 0 ? homeless(batch, topology) : send(group, batch, topology))
@@ -226,6 +233,21 @@ final class PushWriter {
             }
         });
         return byShard.size();
+    }
+
+    /** Gives the other pushes. */
+    private static List<Addressed> refuseUnfitBooleans(List<Addressed> pushes, Topology topology) {
+        List<Addressed> others = new ArrayList<>(pushes.size());
+        for (Addressed one : pushes) {
+            if (one.isBoolean
+                    && topology.requireKind(one.row.getHome().getKind()).family() != Family.TWO_STATE) {
+                one.verdict.complete(Verdict.refused(
+                        Refusal.invalid("state", "is true or false, which only a kind with two states takes")));
+            } else {
+                others.add(one);
+            }
+        }
+        return others;
     }
 
     private static void settle(List<Addressed> batch, List<Optional<Verdict>> verdicts, @Nullable Throwable failure) {

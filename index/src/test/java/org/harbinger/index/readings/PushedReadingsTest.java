@@ -266,6 +266,22 @@ class PushedReadingsTest {
         assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(1);
     }
 
+    @Test
+    void onlyAKindWithTwoStatesTakesABoolean() {
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        cluster.await(cluster.registry().put(new Sensor("bay", "parking-bay", "north", 51.5, -0.12, "", 0, 0, false)));
+        cluster.runSeconds(1);
+        long now = cluster.sim.nowMillis();
+
+        BulkResult result = cluster.await(cluster.registry()
+                .push(List.of(new PushedReading("d", 0, now, true), new PushedReading("bay", 1, now, true)), ""));
+
+        assertThat(result.created()).isOne();
+        assertThat(result.refused()).hasSize(1);
+        assertThat(cluster.await(cluster.registry().get("bay")).reading().value())
+                .isEqualTo(1);
+    }
+
     private static Sensor dock(String id, double lat) {
         return new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false);
     }
