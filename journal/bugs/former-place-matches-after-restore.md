@@ -1,4 +1,4 @@
-# After a restore, a sample from a former place matches, if the id was registered in the new cluster first (lead F3, admitted) (open)
+# After a restore, a sample from a former place matches, if the id was registered in the new cluster first (open)
 
 An independent check found it on real processes, and `lab/bugs/operating/former_place_matches_after_restore.py` shows it. The cause comes from reading the code.
 

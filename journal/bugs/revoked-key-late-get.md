@@ -4,6 +4,6 @@
 
 **Cause.** [The fix for late bodies](revoked-key-late-body.md) judged a caller again only on routes that take one. A GET can be chunked too, or leave its HTTP/2 stream open.
 
-**Fix.** Every request is judged again once it is whole. That costs a second look-up of the key for each search; it was not timed.
+**Fix.** Every request that does not end with its head is judged again once it is whole. A first try judged all requests twice, and `HeadCacheTest` caught that extra work.
 
 **Test.** `RevocationTest.shouldRefuseABodyThatFollowsItsKeysRevocation`, with GET.

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-"""After a restore, a sample from a former place matches, if the id was registered in the new cluster first (lead F3,
-admitted).
+"""After a restore, a sample from a former place matches, if the id was registered in the new cluster first.
 
 Promises: P22, P125.
 

@@ -3,7 +3,7 @@
 complete answers.
 
 Promise: P136 and P18 (docs/reference/guarantees.md: only "one whose newest reading is still being saved is
-unchecked, with no reading"; docs/reference/search-api.md, "Why a sensor is unchecked"). This is lead H7.
+unchecked, with no reading"; docs/reference/search-api.md, "Why a sensor is unchecked").
 
 Steps: three servers. A car park's 50 bays are registered at its one pair of coordinates. 49 have pushed "free", and
 say no more. The last keeps pushing. Each server in turn is paused for a second, while the other two are searched

@@ -49,6 +49,7 @@ abstract class Exchange {
     private @Nullable StreamContent stream;
 
     private boolean headOnly;
+    private boolean endsAfterHead;
     private boolean handling;
     private boolean replied;
     private boolean finished;
@@ -132,6 +133,11 @@ abstract class Exchange {
         }
     }
 
+    /** The head was not the end of the request. */
+    final void expectMore() {
+        endsAfterHead = true;
+    }
+
     /** Takes a part of the body, or drops it if the request has been refused. */
     final void read(ByteBuf part) {
         if (!part.isReadable()) {
@@ -158,7 +164,7 @@ abstract class Exchange {
             // Even a request with no body can end long after its head. Its quota is spent only once.
             if (taken.takesBody()) {
                 front.guard().check(taken.access(), whole.headers());
-            } else {
+            } else if (endsAfterHead) {
                 front.guard().identify(taken.access(), whole.headers());
             }
         } catch (RuntimeException e) {

@@ -262,7 +262,11 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
                         HttpResponseStatus.NOT_IMPLEMENTED, "send the body uncompressed", "Transfer-Encoding"));
                 return;
             }
-            Reply refusal = open(head.method(), head.uri(), head.headers(), HttpUtil.getContentLength(head, 0L));
+            long declaredBytes = HttpUtil.getContentLength(head, 0L);
+            if (declaredBytes > 0 || !codings.isEmpty()) {
+                expectMore();
+            }
+            Reply refusal = open(head.method(), head.uri(), head.headers(), declaredBytes);
             boolean waitsToSend = HttpUtil.is100ContinueExpected(head);
             if (refusal != null) {
                 if (waitsToSend) { // The client may now send its body, or not.

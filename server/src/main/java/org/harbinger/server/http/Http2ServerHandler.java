@@ -153,6 +153,8 @@ final class Http2ServerHandler extends Http2ConnectionHandler {
             }
             if (last) {
                 exchange.dispatch();
+            } else {
+                exchange.expectMore();
             }
         }
 
