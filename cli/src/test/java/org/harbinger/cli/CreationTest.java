@@ -46,7 +46,7 @@ class CreationTest {
         try (Launched server = start("first-disk")) {
             String url = server.awaitLine(ADVICE);
             assertThat(create(1, url, Secrets.newOperatorToken())).contains("not the operator's token");
-            assertThat(create(1, url + "," + url, token)).contains("exactly one server");
+            assertThat(create(2, url + "," + url, token)).contains("exactly one server");
             assertThat(create(0, url, token)).contains("Created");
             assertThat(readiness(url)).isEqualTo(200);
             assertThat(create(1, url, token)).contains("already belongs to a cluster");

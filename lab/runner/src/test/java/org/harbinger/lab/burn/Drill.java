@@ -96,6 +96,14 @@ public enum Drill implements Supplier<Map<String, Long>> {
         }
     },
 
+    /** The same, once every server has answered for every shard. Only then has it a lease or a proof to trust for too long. */
+    CUT_OFF_AFTER_SERVING(Duration.ofMinutes(5), new Event.Surge(0, 20, 10_000)) {
+        @Override
+        void perform(Rig rig) {
+            CUT_OFF.perform(rig);
+        }
+    },
+
     /** Apps watch while sensors move, and while each server in turn is cut off from the others. */
     WATCHES(Duration.ofMinutes(2), new Event.Surge(0, 4, 120_000), new Event.Move(5_000, 60, 100_000)) {
         @Override
