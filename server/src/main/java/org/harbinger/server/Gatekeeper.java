@@ -255,7 +255,7 @@ final class Gatekeeper implements HttpFront.Guard {
         if (secret == null) {
             double perSecond = metadata.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
-                throw refusedToApp(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
+                throw refusedByMetadata(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
             }
             return new Allowance(ApiKey.ANONYMOUS, anonymous, perSecond);
         }
