@@ -32,6 +32,7 @@ Three results are not settled.
 
 - **`lab/upgrade` from 0.3.0 failed once.** The rolls and the finalizing were whole. From about 140 s later, 542 of 72,129 queries failed and 1,270 were incomplete, while the machine's load rose past 250.
   An earlier run passed. Two more, made to find the cause, passed too, but ended before that point.
+  On the corrected code, at a load of about 30, all 72,129 were whole, through nearly five minutes after finalizing. The cause of the failure is not proven.
 - **A promise check on five servers** (seed 738219) broke P27 and P50 at 0% idle, with writes of 40 s and healing in 160 s.
 - **A real hour with armed and shared devices** had no 31st contact: 30 at a shared device, and at most 23 at twelve docks. But every arm was cancelled within its first seven minutes, so it says little about arms.
 
@@ -48,6 +49,8 @@ The same checks read the tests that the fixes had changed. They saw no numeric l
 | `PushesTest` | A push 6 s before a report is no longer surely earlier | A radio may take 10 s. |
 | `BruteForceTest` | It trusts the answer's own `budget` reasons | It is stricter on order. |
 | `RevocationTest` | A 503 at the head passes its stall case | Still to be mended. |
+| `BadDiskTest` | Its 503 rests on a stub of `hasOnlyBadDisk`, since a lone server stays ready | `StoppedDiskTest` has the real rule. A test on several real nodes is still to be added. |
+| `PlantedBugTest` | Two bugs are planted in a busier drill | [It only adds detection](bugs/cut-off-drill-passed-by-luck.md). |
 | `StormCalibrationTest`, `RisingRiversTest` | The same limits on twelve seeds, where one had begun to pass by luck | It is stricter, and the bugs are still there. |
 | The script `two_clusters_exceed_budget` | It no longer raises when there is no contact | It should also require that a read arrives. |
 | The script `push_blinds_whole_car_park` | It waits 2 s after its set-up, after it had failed without | It still fails on 0.3.0. That its own pushes caused the failure is a guess. |
