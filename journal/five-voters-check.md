@@ -44,7 +44,7 @@ These were reasoned through against the code, and not run.
 
 - No test opens a folder in which 0.2.0 stored a staying pair (`first_two_stay`). The code for that was only read.
 - The witnesses' rule counts on three voters knowing each membership, beside one silent server and one old disk. Five voters allow two bad disks, so all three could be hidden.
-  To do harm, that also needs a quorum of former members that never learned of their removal. No story was found for that inside the fault model, and the Spin model leaves the rule out.
+  To do harm, that also needs a quorum of former members that never learned of their removal. No story was found for that inside the fault model, and the Spin model leaves the rule out. [One was found later](bugs/hidden-witnesses-lose-write.md).
 
 ## The tests that the change altered
 

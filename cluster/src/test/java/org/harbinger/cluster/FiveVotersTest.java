@@ -106,6 +106,34 @@ class FiveVotersTest {
         assertThat(cluster.read("d", GROUP)).isEqualTo(8);
     }
 
+    /** Every old voter answers, and none knows that f votes: one has left, two lag, and two have bad disks. */
+    @Test
+    void twoBadDisksWaitForANewcomerThatAloneStillHasAWrite() {
+        cluster = new RegisterCluster(6);
+        cluster.create(GROUP, "a", "b", "c", "d", "e");
+        cluster.await(cluster.on("a").moveLeader(GROUP, cluster.names, "a", RegisterCluster.PATIENCE));
+        cluster.write("a", GROUP, 7);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        SimDisk.Image old = cluster.machine("c").disk().copy();
+        List<String> target = List.of("a", "c", "d", "e", "f");
+        cluster.witnesses.put(GROUP, cluster.names);
+        var _ = cluster.on("a").place(GROUP, cluster.names, target, RegisterCluster.PATIENCE);
+        cluster.runUntil(() -> Gates.hasAppendedJointConfiguration(cluster.replica("a", GROUP)));
+        each("d e").forEach(name -> cluster.machine(name).losePower());
+        cluster.runUntil(() -> cluster.replica("b", GROUP) == null);
+        cluster.write("a", GROUP, 8);
+        cluster.crash("a", "c", "f");
+        cluster.machine("a").disk().wipe();
+        cluster.machine("c").disk().restore(old);
+
+        each("a c d e").forEach(cluster::boot);
+        cluster.assertStuck(GROUP);
+        assertThat(cluster.replica("d", GROUP).status().waiting()).contains("no answer from f");
+
+        cluster.boot("f");
+        assertThat(cluster.read("d", GROUP)).isEqualTo(8);
+    }
+
     @Test
     void anOldDiskAndTwoThatLagWaitForTheTwoOthers() {
         begin(1, 5);

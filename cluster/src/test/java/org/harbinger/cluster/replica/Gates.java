@@ -9,4 +9,8 @@ public final class Gates {
     public static boolean isOpen(Group replica) {
         return replica instanceof Replica known && known.gate.isOpen();
     }
+
+    public static boolean hasAppendedJointConfiguration(Group replica) {
+        return ((Replica) replica).core.latest().isJoint();
+    }
 }
