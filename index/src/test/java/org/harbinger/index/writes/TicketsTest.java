@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that carry tickets, and that reach a server in any order. */
 class TicketsTest {
@@ -104,6 +105,19 @@ class TicketsTest {
 
         assertThat(refusal.code()).isEqualTo(Code.CONFLICT);
         assertThat(refusal.parameter()).isEqualTo(Ticket.HEADER);
+        assertThat(everything()).isEqualTo(saved);
+    }
+
+    @Test
+    @ExpectedToFail("without a ticket, a held removal has the same bytes and arrival as a new one")
+    void shouldNotLetAHeldWriteWithoutATicketUndoALaterOne() {
+        Write held = node -> node.registry().delete("dock");
+        cluster.await(cluster.registry().put(DOCK));
+        cluster.settle();
+        List<Object> saved = everything();
+
+        cluster.await(held.apply(cluster.node("s0")).handle((_, _) -> null));
+
         assertThat(everything()).isEqualTo(saved);
     }
 
