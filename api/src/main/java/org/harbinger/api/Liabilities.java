@@ -10,13 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param offender whether it has broken an arm, and so gets no other
  * @param debtSeconds how long until its budget is whole again, if it has had to pay for an arm; otherwise 0
  * @param armEndpoint its gateway's hash of what it files arms under, in hexadecimal; null if none is on record
+ * @param armBoot the boot of its gateway that sent an arm with no endpoint on record, in hexadecimal; otherwise null
  */
 public record Liabilities(
         int armBudget,
         int abandonedArms,
         boolean offender,
         int debtSeconds,
-        @Nullable String armEndpoint) {
+        @Nullable String armEndpoint,
+        @Nullable String armBoot) {
     public static final int MAX_DEBT_SECONDS = 86_400;
     public static final Liabilities NONE = new Liabilities(0, 0, false, 0);
 
@@ -29,6 +31,14 @@ public record Liabilities(
                 armEndpoint == null || armEndpoint.matches("\\p{XDigit}{1,16}"),
                 "arm_endpoint",
                 "must be as the backup has it");
+        Refusal.require(
+                armBoot == null || armBoot.matches("\\p{XDigit}{1,16}"), "arm_boot", "must be as the backup has it");
+    }
+
+    /** With no boot. */
+    public Liabilities(
+            int armBudget, int abandonedArms, boolean offender, int debtSeconds, @Nullable String armEndpoint) {
+        this(armBudget, abandonedArms, offender, debtSeconds, armEndpoint, null);
     }
 
     /** With no endpoint. */

@@ -40,8 +40,25 @@ public record SensorState(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SmallMoves smallMoves,
         @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] order) {
 
-    /** Where a sensor was before moves that were too small to count, and when it made the last. They add up. */
-    public record SmallMoves(double fromLat, double fromLon, Instant lastAt) {}
+    /**
+     * Where a sensor was before moves that were too small to count, and when it made the last. They add up.
+     *
+     * @param via the latitude and longitude, in turn, of each place that it has had in between
+     */
+    public record SmallMoves(
+            double fromLat,
+            double fromLon,
+            Instant lastAt,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Double> via) {
+        public SmallMoves {
+            via = via == null ? List.of() : List.copyOf(via);
+        }
+
+        /** With no place in between. */
+        public SmallMoves(double fromLat, double fromLon, Instant lastAt) {
+            this(fromLat, fromLon, lastAt, List.of());
+        }
+    }
 
     public record LastReading(double value, long seq, Instant takenAt) {}
 

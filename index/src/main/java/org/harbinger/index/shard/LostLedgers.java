@@ -15,6 +15,7 @@ import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is assumed of a sensor whose recent past is not known: it has spent its budget, it may hold an arm, and clients
@@ -68,7 +69,10 @@ public final class LostLedgers {
                 debtMillis > debtMillis(sensor.getReadsPerHour(), sensor.getReports())
                         ? Math.clamp(Math.ceilDiv(debtMillis, 1_000), 0, Liabilities.MAX_DEBT_SECONDS)
                         : 0,
-                stray || origin.getEndpoint() == 0 ? null : Long.toHexString(origin.getEndpoint()));
+                stray || origin.getEndpoint() == 0 ? null : Long.toHexString(origin.getEndpoint()),
+                stray || outOfReach || origin.getUnplacedBoot() == 0
+                        ? null
+                        : Long.toHexString(origin.getUnplacedBoot()));
     }
 
     /** An arm for a greater budget may have been probed since the backup, and each such probe can cost a quiet hour. */
@@ -78,8 +82,9 @@ public final class LostLedgers {
                 .setAbandonedArms(Math.max(reporting.getAbandonedArms(), saved.abandonedArms()))
                 .setOffender(sensor.getReports() && (reporting.getOffender() || saved.offender()));
         long debtMillis = Math.max(carried.getDebtMs(), 1_000L * saved.debtSeconds());
-        String endpoint = saved.armEndpoint();
-        if (endpoint != null && !reporting.hasOrigin()) {
+        long endpoint = fromHex(saved.armEndpoint());
+        long boot = fromHex(saved.armBoot());
+        if ((endpoint != 0 || boot != 0) && !reporting.hasOrigin()) {
             int budget = sensor.getReports()
                     ? Sensor.MAX_READS_PER_HOUR
                     : Math.max(saved.armBudget(), sensor.getReadsPerHour());
@@ -87,7 +92,8 @@ public final class LostLedgers {
                     .getOriginBuilder()
                     .setGateway(sensor.getGateway())
                     .setBudget(budget)
-                    .setEndpoint(HexFormat.fromHexDigitsToLong(endpoint));
+                    .setEndpoint(endpoint)
+                    .setUnplacedBoot(boot);
         }
         if (saved.armBudget() > sensor.getReadsPerHour()) {
             debtMillis = Math.max(debtMillis, Ledger.afterQuietHour(0));
@@ -100,6 +106,10 @@ public final class LostLedgers {
             }
         }
         carried.setDebtMs(debtMillis);
+    }
+
+    private static long fromHex(@Nullable String digits) {
+        return digits == null ? 0 : HexFormat.fromHexDigitsToLong(digits);
     }
 
     static void distrust(ShardState state, Distrust command) {

@@ -194,7 +194,7 @@ class EveryFieldTest {
         assertChangedAtMost(
                 next,
                 DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms"
-                        + " carried.stay.visited carried.reporting.origin.failed_tries carried.reporting.origin.unplaced_boot");
+                        + " carried.reporting.origin.failed_tries");
     }
 
     @Test

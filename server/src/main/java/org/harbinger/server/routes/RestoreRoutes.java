@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
 public final class RestoreRoutes {
+    /** Two for each of the places that a shard keeps. */
+    private static final int MOST_VIA_NUMBERS = 32;
+
     private final Admin admin;
     private final IndexNode node;
 
@@ -201,6 +205,13 @@ public final class RestoreRoutes {
                     .setLat(moves.number("from_lat"))
                     .setLon(moves.number("from_lon"));
             Area.requirePlace(stay.getStart().getLat(), stay.getStart().getLon());
+            List<Double> via = moves.has("via") ? moves.numbers("via") : List.of();
+            Refusal.require(
+                    via.size() % 2 == 0 && via.size() <= MOST_VIA_NUMBERS, "via", "must be as the backup has it");
+            for (int i = 0; i < via.size(); i += 2) {
+                Area.requirePlace(via.get(i), via.get(i + 1));
+                stay.addVisitedBuilder().setLat(via.get(i)).setLon(via.get(i + 1));
+            }
         }
         return stay.build();
     }
@@ -209,7 +220,12 @@ public final class RestoreRoutes {
     static SensorState.@Nullable SmallMoves smallMoves(LocationEpoch stay) {
         return stay.hasStart()
                 ? new SensorState.SmallMoves(
-                        stay.getStart().getLat(), stay.getStart().getLon(), Instant.ofEpochMilli(stay.getNudgedAtMs()))
+                        stay.getStart().getLat(),
+                        stay.getStart().getLon(),
+                        Instant.ofEpochMilli(stay.getNudgedAtMs()),
+                        stay.getVisitedList().stream()
+                                .flatMap(place -> Stream.of(place.getLat(), place.getLon()))
+                                .toList())
                 : null;
     }
 
@@ -219,6 +235,7 @@ public final class RestoreRoutes {
                 fields.integer("abandoned_arms", 0),
                 fields.flag("offender", false),
                 fields.integer("debt_s", 0),
-                fields.has("arm_endpoint") ? fields.text("arm_endpoint") : null);
+                fields.has("arm_endpoint") ? fields.text("arm_endpoint") : null,
+                fields.has("arm_boot") ? fields.text("arm_boot") : null);
     }
 }
