@@ -80,11 +80,13 @@ final class BackupCommand implements Runnable {
                         .filter(model -> model.model().length > 0)
                         .toList(),
                 operator.gateways().join(),
-                Json.MAPPER.treeToValue(
-                        operator.call("GET", "/v1/keys?hashes=true", null)
-                                .join()
-                                .path("keys"),
-                        new TypeReference<List<BackupFile.Key>>() {}));
+                keysOf(operator));
+    }
+
+    static List<BackupFile.Key> keysOf(Operator operator) {
+        return Json.MAPPER.treeToValue(
+                operator.call("GET", "/v1/keys?hashes=true", null).join().path("keys"),
+                new TypeReference<List<BackupFile.Key>>() {});
     }
 
     /** Refuses to write a backup that lacks a kind, or a gateway that the cluster has. */

@@ -61,6 +61,11 @@ final class BackupFile {
             @Nullable String backupMark) {
         static final Origin UNKNOWN = new Origin("", null, null);
 
+        /** Whether the backup is known to be of that very cluster. */
+        boolean is(RestoreBasis basis) {
+            return !basis.cluster().isEmpty() && basis.cluster().equals(cluster);
+        }
+
         String markOrNone() {
             return backupMark == null ? "0" : backupMark;
         }

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -54,8 +55,7 @@ final class CatalogRestore {
 
     /** Whether the backup is known to be of this very cluster. */
     boolean isOwn() {
-        return !basis.cluster().isEmpty()
-                && basis.cluster().equals(head.origin().cluster());
+        return head.origin().is(basis);
     }
 
     /**
@@ -66,7 +66,6 @@ final class CatalogRestore {
     List<String> run(Set<String> used, boolean oldClusterStopped) {
         Catalog present = BackupCommand.catalogOf(operator);
         restoreSettings(present);
-        restoreKeys(present);
         restoreKinds(present);
         restoreGateways(present, used, oldClusterStopped);
         addPlaceholders(used);
@@ -95,41 +94,18 @@ final class CatalogRestore {
         note("Kept this cluster's own value of the settings", kept);
     }
 
-    /**
-     * Lines that name every key which {@link #run} may bring back. A new cluster cannot know which were revoked after the
-     * backup. Show them first, since a run can be stopped at any moment and then abandoned.
-     */
-    List<String> warningAboutKeys() {
-        if (isOwn() || saved.keys().isEmpty()) {
-            return List.of();
+    /** Lines about the backup's keys that the cluster lacks. {@link #run} adds none: see {@link KeyRestore}. */
+    List<String> aboutKeys() {
+        List<BackupFile.Key> present = BackupCommand.keysOf(operator);
+        if (!isOwn()) {
+            return new KeyRestore(operator, saved.keys()).unconfirmed(present);
         }
-        String names = saved.keys().stream().map(BackupFile.Key::name).collect(Collectors.joining(", "));
-        return List.of(
-                "Restoring these keys, unless they were revoked or replaced in this cluster: " + names + ".",
-                "Any that the old cluster revoked or replaced after the backup works again."
-                        + " Revoke it with: harbinger keys revoke NAME");
-    }
-
-    /** The cluster decides on each key as it saves it, since the operator may be revoking some meanwhile. */
-    private void restoreKeys(Catalog present) {
-        List<String> leftOut = new ArrayList<>();
-        for (BackupFile.Key key : saved.keys()) {
-            if (present.keys().stream()
-                    .anyMatch(here ->
-                            here.name().equals(key.name()) && here.secretHash().equals(key.secretHash()))) {
-                continue;
-            }
-            boolean taken = !isOwn()
-                    && operator.call("POST", "/v1/restores/current/keys", key)
-                                    .join()
-                                    .path("saved")
-                                    .asInt()
-                            == 1;
-            if (!taken) {
-                leftOut.add(key.name());
-            }
-        }
-        note("Left out the keys that were revoked or replaced here", leftOut);
+        List<String> ended = lacking(saved.keys(), present, BackupFile.Key::secretHash).stream()
+                .map(BackupFile.Key::name)
+                .toList();
+        return ended.isEmpty()
+                ? List.of()
+                : List.of(line("Left out the keys that were revoked or replaced here", ended));
     }
 
     private void restoreKinds(Catalog present) {
@@ -138,6 +114,7 @@ final class CatalogRestore {
                 .collect(Collectors.toMap(Kind::name, Function.identity()));
         List<String> kept = new ArrayList<>();
         List<String> ofOtherFamily = new ArrayList<>();
+        Set<String> inOtherUnit = new HashSet<>();
         for (Kind shown : saved.kinds()) {
             Kind kind = hasOwnMaxAge(shown) ? shown : shown.withMaxAgeSeconds(null);
             Kind old = here.get(kind.name());
@@ -152,6 +129,9 @@ final class CatalogRestore {
                 restoredKinds.add(kind.name());
             } else {
                 (old.family() == kind.family() ? kept : ofOtherFamily).add(kind.name());
+                if (!old.unit().equals(kind.unit())) {
+                    inOtherUnit.add(kind.name());
+                }
             }
         }
         note("Restored the kinds", restoredKinds);
@@ -162,6 +142,7 @@ final class CatalogRestore {
         for (Model model : saved.kindModels()) {
             byte[] ownModel = own.getOrDefault(model.id(), new byte[0]);
             if (ofOtherFamily.contains(model.id())
+                    || inOtherUnit.contains(model.id())
                     || model.model().length == 0
                     || Arrays.equals(model.model(), ownModel)) {
                 continue;

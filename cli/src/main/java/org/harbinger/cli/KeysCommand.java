@@ -1,6 +1,8 @@
 package org.harbinger.cli;
 
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.harbinger.server.Secrets;
@@ -69,6 +71,34 @@ final class KeysCommand implements Runnable {
             footer = "  harbinger keys revoke cycle-app")
     void revoke(@Parameters(paramLabel = "NAME") String name) {
         cluster.remove(pathOf(name), "key " + name);
+    }
+
+    @Command(
+            description =
+                    "Brings back keys from another cluster's backup, with their old secrets. Name none that was revoked or replaced after the backup.",
+            footer = "  harbinger keys restore monday.jsonl.gz cycle-app lora-bridge")
+    void restore(
+            @Parameters(index = "0", paramLabel = "FILE", description = "A file that `backup` wrote.") Path file,
+            @Parameters(index = "1..*", arity = "0..*", paramLabel = "NAME") @Nullable List<String> names,
+            // Saves naming each key; there is no gain to measure. Off, since it revives any that was revoked after
+            // the backup. Turn it on if none was. See journal/bugs/new-cluster-revives-key.md.
+            @Option(names = "--all", description = "Every key of the backup is still good.") boolean all) {
+        BadUsage.unless(all == (names == null), "NAME", "or --all is needed, and not both");
+        KeyRestore.Result result = cluster.asOperator(operator -> {
+            KeyRestore keys = KeyRestore.of(operator, file);
+            return names == null ? keys.takeAll() : keys.take(names);
+        });
+        System.out.println(
+                result.restored().isEmpty()
+                        ? "Restored no key."
+                        : "Restored the keys: " + String.join(", ", result.restored()) + ".");
+        if (!result.leftOut().isEmpty()) {
+            String which = "the keys that were revoked or replaced here: " + String.join(", ", result.leftOut());
+            if (!all) {
+                throw new IllegalArgumentException("left out " + which);
+            }
+            System.out.println("Left out " + which + ".");
+        }
     }
 
     private static String pathOf(String name) {

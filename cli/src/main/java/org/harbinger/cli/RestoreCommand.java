@@ -118,7 +118,6 @@ final class RestoreCommand implements Runnable {
             Pipeline steps) {
         RestoreBasis basis = steps.run(() -> Wholeness.basisOf(operator));
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
-        catalog.warningAboutKeys().forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
         Map<String, Object> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
         boolean saferRules = steps.run(() -> hasSaferRules(operator));
@@ -139,6 +138,7 @@ final class RestoreCommand implements Runnable {
                         operator.call("POST", CURRENT + "/end" + ofFile, end).join())
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
+        steps.run(catalog::aboutKeys).forEach(System.out::println);
         if (!missing.isEmpty()) {
             throw new IllegalArgumentException(
                     missing.valueStream().map(JsonNode::asString).collect(Collectors.joining("\n")));
@@ -177,7 +177,7 @@ final class RestoreCommand implements Runnable {
                 .map(Kind::name)
                 .collect(Collectors.toCollection(TreeSet::new));
         if (!kinds.isEmpty()) {
-            System.out.println("Left out the sensors' models and readings of the kinds that have another unit here: "
+            System.out.println("Left out the models and readings of the kinds that have another unit here: "
                     + String.join(", ", kinds)
                     + ". If one was only renamed, give it the backup's unit, and run this again for the models.");
         }

@@ -40,7 +40,7 @@ class BackupFilesTest {
     Path folder;
 
     @Test
-    void anotherClusterTakesKeysAndSettingsButReadsNoSensorUntilTheOldOneHasStopped() throws IOException {
+    void anotherClusterTakesConfirmedKeysAndSettingsButReadsNoSensorUntilTheOldOneHasStopped() throws IOException {
         Path file = folder.resolve("backup.jsonl.gz");
         try (OneServer old = withASensor("old", "g", "d1");
                 OneServer spare = withASensor("spare", "test", "t1")) {
@@ -56,6 +56,7 @@ class BackupFilesTest {
 
             RestoreCommand.restore(spare.operator, file);
 
+            KeyRestore.of(spare.operator, file).takeAll();
             BackupFile.Catalog restored = BackupCommand.catalogOf(spare.operator);
             assertThat(restored.keys()).extracting(BackupFile.Key::name).containsExactly("app");
             assertThat(restored.settings().get("anonymous_queries_per_s").intValue())
@@ -69,6 +70,7 @@ class BackupFilesTest {
             spare.operator.call("DELETE", "/v1/keys/app", null).join();
             RestoreCommand.restore(spare.operator, file, true);
 
+            assertThat(KeyRestore.of(spare.operator, file).takeAll().leftOut()).containsExactly("app");
             assertThat(spare.operator.gateways().join()).noneMatch(Gateway::paused);
             assertThat(BackupCommand.catalogOf(spare.operator).keys()).isEmpty();
         }
@@ -181,6 +183,28 @@ class BackupFilesTest {
     }
 
     @Test
+    void thePlacesThatSmallMovesVisitedGoThroughABackup() throws IOException {
+        Path file = folder.resolve("backup.jsonl.gz");
+        try (OneServer server = withASensor("cluster", "g", "d1");
+                OneServer spare = new OneServer(folder.resolve("spare"))) {
+            for (double lat : List.of(51.5 + 8e-5, 51.5)) {
+                server.operator
+                        .putSensor(Sensor.of("d1", "bike-dock", "g", lat, -0.12))
+                        .join();
+            }
+            BackupCommand.save(server.operator, file);
+            RestoreCommand.restore(spare.operator, file);
+            assertThat(spare.operator.sensor("d1").join().movedAt()).isNull();
+
+            spare.operator
+                    .putSensor(Sensor.of("d1", "bike-dock", "g", 51.5 - 8e-5, -0.12))
+                    .join();
+
+            assertThat(spare.operator.sensor("d1").join().movedAt()).isNotNull();
+        }
+    }
+
+    @Test
     void backupsShareAMarkUntilASensorIsAdded() throws IOException {
         try (OneServer server = withASensor("cluster", "g", "d1")) {
             String first = markOfNewBackup(server, "first");
@@ -203,7 +227,7 @@ class BackupFilesTest {
         try (OneServer server = withASensor("cluster", "g", "d1");
                 OneServer spare = new OneServer(folder.resolve("spare"))) {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
-            Liabilities owed = new Liabilities(30, 1, true, 20_000, "f00000000000000d");
+            Liabilities owed = new Liabilities(30, 1, true, 20_000, "f00000000000000d", "b007");
             SensorState state =
                     new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, owed, null, null, null);
             BackupFile.write(
@@ -218,7 +242,8 @@ class BackupFilesTest {
 
             assertThat(spare.operator.sensor("d1").join().liabilities()).isNull();
             Liabilities kept = spare.operator.sensor("d2").join().liabilities();
-            assertThat(kept).isEqualTo(new Liabilities(30, 1, true, kept.debtSeconds(), owed.armEndpoint()));
+            assertThat(kept)
+                    .isEqualTo(new Liabilities(30, 1, true, kept.debtSeconds(), owed.armEndpoint(), owed.armBoot()));
             assertThat(kept.debtSeconds()).isGreaterThan(19_000);
         }
     }

@@ -75,6 +75,7 @@ class BackupTest {
             assertThat(isComplete(fresh)).isFalse();
 
             assertThat(RestoreCommand.restore(fresh.operator, file)).isEqualTo(SENSORS.size());
+            KeyRestore.of(fresh.operator, file).takeAll();
             assertThat(BackupCommand.catalogOf(fresh.operator)).isEqualTo(BackupCommand.catalogOf(old.operator));
             List<SensorState> restored = fresh.operator
                     .sensors(SENSORS.stream().map(Sensor::id).toList(), false)

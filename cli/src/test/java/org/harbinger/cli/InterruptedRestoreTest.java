@@ -151,7 +151,7 @@ class InterruptedRestoreTest {
         List<BackupFile.Key> made = new CopyOnWriteArrayList<>();
         try (OneServer spare = new OneServer(folder.resolve("spare"));
                 Meddler proxy = new Meddler(spare, request -> {
-                    if (request.equals("GET /v1/keys") && !read.getAndSet(true)) {
+                    if (request.equals("GET /v1/restores/basis") && !read.getAndSet(true)) {
                         spare.operator.remove("/v1/keys/revoked").join();
                     } else if (read.get() && made.isEmpty()) {
                         putKey(spare, "made");
@@ -161,7 +161,7 @@ class InterruptedRestoreTest {
                 })) {
             putKey(spare, "revoked");
 
-            RestoreCommand.restore(proxy.operator, withKeys);
+            KeyRestore.of(proxy.operator, withKeys).takeAll();
 
             assertThat(BackupCommand.catalogOf(spare.operator).keys())
                     .containsAll(made)
@@ -193,21 +193,20 @@ class InterruptedRestoreTest {
 
     /** The operator may abandon such a restore, and then no later run names the keys. */
     @Test
-    void aRestoreThatStopsHasNamedTheKeysThatItBroughtBack() throws IOException {
+    void aRestoreThatStopsHasBroughtBackNoKey() throws IOException {
         Path withKeys = folder.resolve("keys.jsonl.gz");
         putKey(old, "first-app");
         putKey(old, "second-app");
         BackupCommand.save(old.operator, withKeys);
         try (OneServer spare = new OneServer(folder.resolve("spare"));
-                Meddler proxy = new Meddler(spare, _ -> keysOf(spare).isEmpty() ? Fate.PASSED : Fate.UNAUTHORIZED);
+                Meddler proxy = new Meddler(spare, once("POST /v1/restores/current/end", Fate.UNAUTHORIZED));
                 Launched restore = new Launched(
                         Map.of("HARBINGER_TOKEN", spare.token, "HARBINGER_URL", proxy.url),
                         "restore",
                         withKeys.toString())) {
             assertThat(restore.awaitExit()).as(restore::output).isOne();
 
-            assertThat(keysOf(spare)).containsExactly("first-app");
-            assertThat(restore.output()).contains("first-app", "keys revoke");
+            assertThat(keysOf(spare)).isEmpty();
         }
     }
 

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key is revoked after a backup, which is then restored into a new cluster. */
 @Timeout(120)
@@ -35,9 +34,6 @@ class KeyRevokedAfterBackupTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the old cluster knew of the revocation: journal/bugs/new-cluster-revives-key.md",
-            withExceptions = AssertionError.class)
     void shouldStayRevoked() {
         assertThat(restoredKeys).isEmpty();
     }

@@ -93,6 +93,26 @@ class LearntKindBackupTest {
         }
     }
 
+    @Test
+    void aKindsModelComesBackOnlyInItsOwnUnit(@TempDir Path folder) throws IOException {
+        try (OneServer old = new OneServer(folder.resolve("old"));
+                OneServer fresh = new OneServer(folder.resolve("fresh"))) {
+            Path file = folder.resolve("backup");
+            old.operator.putKindModel(KIND.name(), learnt()).join();
+            BackupCommand.save(old.operator, file);
+            fresh.operator
+                    .putKind(new Kind(KIND.name(), "free docks", KIND.family(), KIND.min(), KIND.max()))
+                    .join();
+
+            RestoreCommand.restore(fresh.operator, file);
+            assertThat(BackupCommand.catalogOf(fresh.operator).kindModels()).isEmpty();
+
+            fresh.operator.putKind(KIND).join();
+            RestoreCommand.restore(fresh.operator, file);
+            assertThat(BackupCommand.catalogOf(fresh.operator).kindModels()).hasSize(1);
+        }
+    }
+
     private static byte[] learnt() {
         return taught().exportLearnt();
     }
