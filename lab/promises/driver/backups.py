@@ -54,7 +54,9 @@ class Backups:
         together(lambda: done.append(restore()), lambda: self.faults.kill_one(after_s=4))
         if not done[0]:
             insist(restore, "the restore", 10)
-        if not new_cluster:
+        if new_cluster:
+            insist(lambda: self.cluster.command("keys", "restore", file, "--all"), "the restore of the keys", 10)
+        else:
             self.recoveries.abandon_missing("a restore")
         self.cluster.note("restored", file=file, new_cluster=new_cluster, t0=t0, t1=now())
         self.health.wait_for("healthy after a restore", lambda status: status["health"] == "healthy", 120)
