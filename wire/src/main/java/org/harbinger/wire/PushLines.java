@@ -11,13 +11,17 @@ import tools.jackson.core.JsonGenerator;
 public final class PushLines {
     public static final String PATH = "/v1/readings";
 
-    private static final List<String> FIELDS = List.of("id", "value", "state", "out_of_service", "taken_at");
+    private static final List<String> FIELDS = List.of("id", "value", "state", "out_of_service", "taken_at", "as_of");
 
     private PushLines() {}
 
-    /** A sensor that is out of service matches nothing, so a value beside that is left out. */
     public static PushedReading read(Fields fields) {
-        fields.allowOnly(FIELDS);
+        PushedReading reading = readingIn(fields.allowOnly(FIELDS));
+        return fields.has("as_of") ? reading.asOf(fields.timeMillis("as_of")) : reading;
+    }
+
+    /** A sensor that is out of service matches nothing, so a value beside that is left out. */
+    private static PushedReading readingIn(Fields fields) {
         Refusal.require(
                 fields.has("taken_at"),
                 "taken_at",
@@ -48,6 +52,10 @@ public final class PushLines {
                 json.writeStringProperty(
                         "taken_at",
                         Instant.ofEpochMilli(reading.takenAtMillis()).toString());
+                if (reading.asOfMillis() != 0) {
+                    json.writeStringProperty(
+                            "as_of", Instant.ofEpochMilli(reading.asOfMillis()).toString());
+                }
                 json.writeEndObject().writeRaw('\n');
             }
         }

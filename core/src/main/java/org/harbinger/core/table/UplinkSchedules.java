@@ -37,23 +37,30 @@ public final class UplinkSchedules {
      * One sensor's row.
      *
      * @param lastMillis the time that its latest push stated, or 0
+     * @param asOfMillis the latest time as of which a push was said to be the newest, or 0
      */
-    public record Schedule(long lastMillis, long periodMillis, int trust) {
-        public static final Schedule NEVER_PUSHED = new Schedule(0, 0, 0);
+    public record Schedule(long lastMillis, long periodMillis, int trust, long asOfMillis) {
+        public static final Schedule NEVER_PUSHED = new Schedule(0, 0, 0, 0);
     }
 
     private final NarrowColumn lasts;
     private final NarrowColumn periods;
     private final NarrowColumn trusts;
+    private final NarrowColumn asOfs;
 
     public UplinkSchedules(int expectedSlots) {
-        this(new NarrowColumn(expectedSlots), new NarrowColumn(expectedSlots), new NarrowColumn(expectedSlots));
+        this(
+                new NarrowColumn(expectedSlots),
+                new NarrowColumn(expectedSlots),
+                new NarrowColumn(expectedSlots),
+                new NarrowColumn(expectedSlots));
     }
 
-    private UplinkSchedules(NarrowColumn lasts, NarrowColumn periods, NarrowColumn trusts) {
+    private UplinkSchedules(NarrowColumn lasts, NarrowColumn periods, NarrowColumn trusts, NarrowColumn asOfs) {
         this.lasts = lasts;
         this.periods = periods;
         this.trusts = trusts;
+        this.asOfs = asOfs;
     }
 
     /** Whether a schedule can have these. */
@@ -66,14 +73,27 @@ public final class UplinkSchedules {
         lasts.set(slot, schedule.lastMillis);
         periods.set(slot, schedule.periodMillis);
         trusts.set(slot, schedule.trust);
+        asOfs.set(slot, schedule.asOfMillis);
     }
 
     public Schedule get(int slot) {
-        return new Schedule(lasts.get(slot), periods.get(slot), (int) trusts.get(slot));
+        return new Schedule(lasts.get(slot), periods.get(slot), (int) trusts.get(slot), asOfs.get(slot));
     }
 
     public long lastMillis(int slot) {
         return lasts.get(slot);
+    }
+
+    public void setLastMillis(int slot, long millis) {
+        lasts.set(slot, millis);
+    }
+
+    public long asOfMillis(int slot) {
+        return asOfs.get(slot);
+    }
+
+    public void setAsOfMillis(int slot, long millis) {
+        asOfs.set(slot, millis);
     }
 
     /** Notes a push that is later than the last, and says whether it is a fair sample. */
@@ -104,7 +124,7 @@ public final class UplinkSchedules {
         } else if (trust == 0) {
             periodMillis = gapMillis;
         }
-        set(slot, new Schedule(atMillis, periodMillis, trust));
+        set(slot, new Schedule(atMillis, periodMillis, trust, known.asOfMillis));
         return onSchedule && trust >= SAMPLING_TRUST;
     }
 
@@ -130,6 +150,6 @@ public final class UplinkSchedules {
 
     /** A copy that later writes to this do not change. */
     public UplinkSchedules copy() {
-        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy());
+        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy());
     }
 }

@@ -75,6 +75,7 @@ final class PushWriter {
     private final PushWaves<Pending> waves;
 
     private final DirectoryCalls directory;
+    private final ShardCalls shards;
     private final Handover handover;
     private final MetadataCache metadata;
     private final PushQueues queues;
@@ -95,6 +96,7 @@ final class PushWriter {
                     }
                 }));
         this.directory = directory;
+        this.shards = shards;
         this.handover = handover;
         this.metadata = metadata;
         this.queues = new PushQueues(shards, clock);
@@ -123,7 +125,10 @@ final class PushWriter {
                 });
     }
 
-    private static Optional<Verdict> refuseTime(PushedReading reading, long nowMillis) {
+    private Optional<Verdict> refuseTime(PushedReading reading, long nowMillis) {
+        if (reading.asOfMillis() != 0 && !shards.takeAsOf()) {
+            return Verdict.refused(Refusal.invalid("as_of", "cannot be used until the upgrade is finalized"));
+        }
         if (reading.takenAtMillis() > nowMillis + EvidenceAge.SKEW_MILLIS) {
             return Verdict.refused(Refusal.invalid(
                     "taken_at", "is over 5 s in the future; check the clock and the time zone of whatever set it"));
@@ -138,6 +143,7 @@ final class PushWriter {
                 .setId(reading.id())
                 .setTakenAtMs(reading.takenAtMillis())
                 .setAheadMs((int) Math.max(0, reading.takenAtMillis() - nowMillis))
+                .setAsOfMs(Math.min(reading.asOfMillis(), Math.max(reading.takenAtMillis(), nowMillis)))
                 .setGateway(gateway);
         return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.core.geo.Cells;
@@ -51,7 +52,10 @@ public final class ShardCalls {
     private final Executor background;
     private final GroupReads<ShardReply> reads;
 
+    private final Rpc rpc;
+
     public ShardCalls(Rpc rpc, Replicas replicas, MetadataCache metadata, Executor background) {
+        this.rpc = rpc;
         this.replicas = replicas;
         this.metadata = metadata;
         this.background = background;
@@ -227,5 +231,10 @@ public final class ShardCalls {
             }
         }
         return false;
+    }
+
+    /** Whether shards apply a push's {@code as_of}. */
+    boolean takeAsOf() {
+        return rpc.versions().has(ClusterVersion.SAFER_RULES);
     }
 }

@@ -67,7 +67,9 @@ final class Histories {
         }
         Pushed pushed = saved.getPushed();
         if (pushed.getLastMs() > state.uplinks.lastMillis(slot)) {
-            state.uplinks.set(slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust()));
+            state.uplinks.set(
+                    slot,
+                    new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust(), pushed.getAsOfMs()));
         }
         return true;
     }

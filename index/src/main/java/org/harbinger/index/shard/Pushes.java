@@ -144,6 +144,10 @@ final class Pushes {
             return PushFate.PUSH_FATE_IMPOSSIBLE;
         }
         forgetIfMisdated(state, slot, nowMillis);
+        PushFate restated = state.saferRules ? Restatements.apply(state, slot, push, value, nowMillis) : null;
+        if (restated != null) {
+            return restated;
+        }
         if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
             boolean contradicts = state.saferRules
                     ? !takeRepeat(state, slot, push, value, nowMillis)
@@ -167,7 +171,7 @@ final class Pushes {
     }
 
     /** Takes a push that is later than the sensor's last, and says whether it was the newest. */
-    private static boolean take(ShardState state, int slot, Push push, double value, long nowMillis) {
+    static boolean take(ShardState state, int slot, Push push, double value, long nowMillis) {
         Use use = note(state, slot, push, value);
         // Its arrival bounds the date of a push whose clock is ahead.
         long dateMillis = push.getTakenAtMs() - push.getAheadMs();

@@ -57,6 +57,7 @@ public final class SavedOrders {
                         && isSound(saved.getNewest().getWhen())
                         && isSound(saved.getOutOfServiceAt())
                         && isDate(pushed.getLastMs())
+                        && isDate(pushed.getAsOfMs())
                         && UplinkSchedules.isPossible(pushed.getPeriodMs(), pushed.getTrust()),
                 "order",
                 "is damaged");

@@ -88,7 +88,8 @@ record SensorRows(
                     .setWaiting(pushNumbers.isWaiting(slot))
                     .setLastMs(schedule.lastMillis())
                     .setPeriodMs(schedule.periodMillis())
-                    .setTrust(schedule.trust());
+                    .setTrust(schedule.trust())
+                    .setAsOfMs(schedule.asOfMillis());
         }
         LastReport report = pushNumbers.lastReport(slot);
         if (report != null) {

@@ -275,7 +275,8 @@ public final class ShardState {
         pushNumbers.setWaiting(
                 slot, sameKind && pushed.getWaiting() && !carried.getModel().isEmpty());
         pushNumbers.setLastReport(slot, sameKind && pushed.hasReport() ? pushed.getReport() : null);
-        uplinks.set(slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust()));
+        uplinks.set(
+                slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust(), pushed.getAsOfMs()));
     }
 
     /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */

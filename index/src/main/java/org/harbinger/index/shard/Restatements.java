@@ -1,0 +1,88 @@
+package org.harbinger.index.shard;
+
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.SensorTable;
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.wire.Push;
+import org.harbinger.index.shard.wire.PushFate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a push's {@code as_of}, the time at which its source held it to be the sensor's newest reading.
+ *
+ * <p>A feed can correct a count, or reopen a station, with no new measurement. By its own time such a push is no later than what it
+ * should replace, and a later date would make it too young. So the later {@code as_of} wins, and the reading keeps its date. If a later
+ * value is known, or the sensor has moved since, the push replaces nothing, and the sensor is unchecked.
+ *
+ * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/restated-readings.md.
+ */
+final class Restatements {
+    private Restatements() {}
+
+    /** Null if the push's own time decides its fate. */
+    static @Nullable PushFate apply(ShardState state, int slot, Push push, double value, long nowMillis) {
+        long asOfMillis = push.getAsOfMs();
+        if (asOfMillis == 0) {
+            return null;
+        }
+        if (state.uplinks.asOfMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
+            state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
+        }
+        long lastAsOfMillis = state.uplinks.asOfMillis(slot);
+        long lastMillis = state.uplinks.lastMillis(slot);
+        NewestObservation known = state.newest.get(slot);
+        boolean differs = known != null && !known.says(value);
+        if (asOfMillis <= lastAsOfMillis) {
+            boolean isNewValue = push.hasValue() && push.getTakenAtMs() > lastMillis;
+            return differs && !isNewValue ? PushFate.PUSH_FATE_KNOWN : null;
+        }
+        state.uplinks.setAsOfMillis(slot, asOfMillis);
+        if (known == null
+                || !differs
+                || push.getTakenAtMs() > lastMillis
+                || asOfMillis < lastMillis
+                || !mayTakeBack(known, asOfMillis)) {
+            return null;
+        }
+        if (!isOutdated(state, slot, known, push) && replace(state, slot, push, value, nowMillis)) {
+            return PushFate.PUSH_FATE_NEWEST;
+        }
+        state.uplinks.setLastMillis(slot, lastMillis);
+        dispute(state, slot, known);
+        return PushFate.PUSH_FATE_KNOWN;
+    }
+
+    /** A source cannot take back a read. A backup of an older release does not say where an "out of service" came from. */
+    private static boolean mayTakeBack(NewestObservation known, long asOfMillis) {
+        return known.source() == Source.PUSHED
+                || (known.source() == Source.MIXED
+                        && known.says(Double.NaN)
+                        && asOfMillis > known.when().latestMillis());
+    }
+
+    /** Whether a value is known that is surely later. A time in whole seconds stands for any moment of that second. */
+    private static boolean isOutdated(ShardState state, int slot, NewestObservation known, Push push) {
+        long latestMillis = push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
+        return latestMillis < state.contents.forecaster().lastReadMillis(slot)
+                || (!Float.isNaN(known.value()) && latestMillis < state.uplinks.lastMillis(slot));
+    }
+
+    /** Takes the push as if what it replaces had never come. It fails only if it may be from the sensor's former place. */
+    private static boolean replace(ShardState state, int slot, Push push, double value, long nowMillis) {
+        state.uplinks.setLastMillis(slot, 0);
+        state.newest.set(slot, null);
+        state.locationEpochs.correct(slot, nowMillis);
+        return Pushes.take(state, slot, push, value, nowMillis);
+    }
+
+    private static void dispute(ShardState state, int slot, NewestObservation known) {
+        state.newest.set(slot, new NewestObservation(Source.PUSHED, known.when(), known.value(), true));
+        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
+            state.table.setAnsweredOut(
+                    slot, TimeInterval.noLaterThan(known.when().latestMillis()));
+        } else {
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package org.harbinger.index.readings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
+
+/** Pushes with an {@code as_of}. */
+class RestatedReadingsTest {
+    private static final double CLOSED = Double.NaN;
+
+    private final TestCluster cluster = new TestCluster(1, 3);
+    private final long startMillis;
+
+    RestatedReadingsTest() {
+        place("d", 51.5);
+        startMillis = cluster.sim.nowMillis() / 1000 * 1000 - 1_000_000;
+    }
+
+    @Test
+    void aReopenedSensorHasItsOldValueWithItsOldDate() {
+        push(said("d", CLOSED, 990, 990), said("d", 20, 900, 995));
+
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+        assertThat(cluster.await(cluster.registry().get("d")).reading().takenAtMillis())
+                .isEqualTo(startMillis + 900_000);
+    }
+
+    @Test
+    void anOlderValueReplacesNoLaterOneButPutsItInDoubtUntilThatIsStatedAgain() {
+        push(said("d", 20, 990, 990), said("d", 0, 700, 992));
+
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+        assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isEqualTo(20);
+        push(said("d", 20, 990, 994));
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @Test
+    void aSensorThatReopensWithAValueFromItsFormerPlaceIsUnchecked() {
+        push(said("d", 20, 990, 990));
+        place("d", 51.501);
+        cluster.runSeconds(30);
+
+        push(said("d", CLOSED, 1020, 1020), said("d", 20, 990, 1025));
+
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+        assertThat(cluster.await(cluster.registry().get("d")).reading()).isNull();
+    }
+
+    @Test
+    void theLastStatementWinsInAnyOrderOfArrivalAndThroughAnEdit() {
+        Random random = new Random(1);
+        for (int story = 0; story < 60; story++) {
+            String id = "s" + story;
+            place(id, 51.5);
+            List<PushedReading> statements = new ArrayList<>();
+            int reported = 1;
+            for (int copy = 100; copy <= 500; copy += 100) {
+                reported = random.nextBoolean() ? reported : random.nextInt(reported, copy + 1);
+                statements.add(
+                        random.nextInt(3) == 0
+                                ? said(id, CLOSED, copy, copy)
+                                : said(id, random.nextInt(3), reported, copy));
+            }
+            PushedReading last = statements.getLast();
+            for (int round = 1; round <= 2; round++) {
+                Collections.shuffle(statements, random);
+                push(statements.toArray(PushedReading[]::new));
+
+                var held = cluster.await(cluster.registry().get(id));
+                assertThat(held.answeredOutOfService()).as("%s", statements).isEqualTo(last.isOutOfService());
+                if (!last.isOutOfService()) {
+                    assertThat(held.reading().value()).as("%s", statements).isEqualTo(last.value());
+                    assertThat(held.reading().takenAtMillis())
+                            .as("%s", statements)
+                            .isEqualTo(last.takenAtMillis());
+                }
+                place(id, 51.5 + round * 1e-5);
+            }
+        }
+    }
+
+    private void place(String id, double lat) {
+        cluster.await(cluster.registry().put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
+    }
+
+    private PushedReading said(String id, double value, int takenSeconds, int asOfSeconds) {
+        return new PushedReading(id, value, startMillis + 1000L * takenSeconds).asOf(startMillis + 1000L * asOfSeconds);
+    }
+
+    private void push(PushedReading... readings) {
+        assertThat(cluster.await(cluster.registry().push(List.of(readings), "")).refused())
+                .isEmpty();
+    }
+
+    private Label label() {
+        return cluster.search("s1", TestCluster.everything()).rows().label(0);
+    }
+}
