@@ -1,6 +1,6 @@
-# A blind watch says that sensors have left, though they only moved within its area (open)
+# A blind watch says that sensors have left, though they only moved within its area
 
-An independent check found it on real processes, and `lab/bugs/clients/watch_says_left_while_blind.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/clients/watch_says_left_while_blind.py` shows it.
 
 **Promise:** P101 (it "does not say that those sensors left").
 
@@ -10,4 +10,12 @@ An independent check found it on real processes, and `lab/bugs/clients/watch_say
 
 **Cause:** KnownRows.replace keeps an absent or unconfirmed sensor only if its *old* place is in a missing box, even for a watch that covers the box that it may have gone to.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** While any of a watch's own area is missing, no sensor leaves it for being absent. The watch remembers each one that its group has lost, and settles it when it turns up, or when the watch is complete again.
+Both clients had the same mistake after a failover, and now let nothing leave through an incomplete snapshot.
+
+**Options.** Keeping such sensors in the group would bring back [watch-keeps-moved-sensor](watch-keeps-moved-sensor.md), since a watch of only the old place is complete. A copy of all rows for each blind watch could fill the app's memory in an outage.
+
+**Tests.** `WatchTest.aBlindWatchSaysThatASensorLeftOnlyOnceItSeesAgain`, and "a sensor may have moved to what a snapshot lacks" in `WatchFailoverTest` and `watch.test.js`.
+The first version of the cluster test passed without the fix: it watched everywhere, so the first shard's missing box covered the town.
+
+**Cost.** A blind watch reports a removal in its sound part only once it is complete again.

@@ -93,6 +93,17 @@ test("nothing leaves a watch through an incomplete snapshot", async (context) =>
   await events.return();
 });
 
+test("a sensor may have moved to what a snapshot lacks", async (context) => {
+  const client = await clientOf(context, [
+    (response) => response.end(snapshot([{ ...match("a", 1), lat: 50, lon: 50 }])),
+    (response) => response.write(snapshot([], { complete: false, missing: [[-1, -1, 1, 1]] })),
+  ]);
+  const events = client.watch(QUERY);
+
+  assert.deepEqual((await hear(events, 4)).slice(2), ["blind", "blind"]);
+  await events.return();
+});
+
 test("a change never shows an older reading than a search has", async (context) => {
   const client = await clientOf(context, [
     (response) => response.write(snapshot([match("a", 1)]) + change(match("a", 2))),

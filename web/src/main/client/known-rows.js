@@ -27,15 +27,13 @@ export class KnownRows {
   }
 
   /**
-   * Takes in a new snapshot. Inside its missing areas, sensors stay as they were known.
+   * Takes in a new snapshot. If it is incomplete, nothing leaves: any sensor may have moved to a missing area.
    * @param {Answer} snapshot
    * @returns {WatchChange[]} one change, or none if nothing differs
    */
   replace(snapshot) {
     const listed = new Set([...snapshot.candidates, ...snapshot.rejected].map(({ id }) => id));
-    const left = [...this.#sensors]
-      .filter(([id, known]) => !listed.has(id) && !snapshot.missing.some((box) => mayBeIn(box, known)))
-      .map(([id]) => id);
+    const left = snapshot.complete ? [...this.#sensors.keys()].filter((id) => !listed.has(id)) : [];
     return this.news({ ...snapshot, left });
   }
 
@@ -71,14 +69,4 @@ function essence({ label, reason, reading, lat, lon, distance_m, along_m }) {
     meters,
     unconfirmed: reason === "shard-unavailable",
   };
-}
-
-/**
- * A row that came without its place may be anywhere.
- * @param {Answer["missing"][number]} box
- * @param {Known} known
- */
-function mayBeIn([west, south, east, north], { lat, lon }) {
-  if (lat === undefined || lon === undefined) return true;
-  return south <= lat && lat <= north && (west <= east ? west <= lon && lon <= east : west <= lon || lon <= east);
 }

@@ -279,7 +279,9 @@ public final class Watch implements AutoCloseable {
                 known = new KnownRows(rows);
                 tellRows(rows, new WatchEvent.Snapshot(answer));
             } else {
-                tellDifferences(rows, known.replace(rows, answer.missing()));
+                // A sensor that an incomplete snapshot lacks may have moved to a missing part, wherever it was.
+                tellDifferences(
+                        rows, answer.complete() ? known.replace(rows, List.of()) : known.update(rows, List.of()));
             }
             saidLost = false;
             tell(new WatchEvent.Status(counts(), answer.missing(), answer.sentAtMillis()));

@@ -139,6 +139,15 @@ class WatchFailoverTest {
     }
 
     @Test
+    void aSensorMayHaveMovedToWhatASnapshotLacks() {
+        transport.stream.failed(new IOException("reset"));
+        transport.runMillis(200);
+        send(snapshot(List.of(new Area.Box(10, 10, 11, 11)), "d1#1"));
+
+        assertThat(heard).containsOnly("blind");
+    }
+
+    @Test
     void aServerThatSeesAgainRepeatsNoAlert() {
         send(status(3, AROUND_THE_DOCKS));
         transport.runMillis(1_500);

@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * nothing itself. Confined to the group's loop, but for {@link #close} and {@link #deliver}.
  */
 final class Watch {
+    private static final long UNLOCATED_BYTES = 160;
+
     private final Query query;
     private final Area.Box bounds;
     private final Loop loop;
@@ -40,6 +44,9 @@ final class Watch {
      * missing parts, so it is compared by itself until a search is complete.
      */
     private @Nullable KnownRows sentApart;
+
+    /** By id, the sensors that its group has lost, but that may only have moved to a missing part of its area. The app still has them. */
+    private final Map<String, KnownRows.Known> unlocated = new TreeMap<>();
 
     private Counts counts = Counts.NONE;
     private List<Area.Box> saidMissing = List.of();
@@ -66,11 +73,11 @@ final class Watch {
     }
 
     int sensors() {
-        return counts.inScope();
+        return counts.inScope() - unlocated.size();
     }
 
     long heapBytes() {
-        return sentApart == null ? 0 : sentApart.heapBytes();
+        return UNLOCATED_BYTES * unlocated.size() + (sentApart == null ? 0 : sentApart.heapBytes());
     }
 
     /** Any thread. */
@@ -125,22 +132,29 @@ final class Watch {
 
     /** Its own part of the differences that its group has just found, or null if it has none. */
     WatchEvent.@Nullable Change change(Answer found, List<Difference> differences) {
+        boolean blind = !ownPartsOf(found.missing()).isEmpty();
         KnownRows apart = sentApart;
         if (apart == null) {
-            return change(found.rows(), differences);
+            return change(found.rows(), differences, blind);
         }
         // After an incomplete search, a group fetches its whole scope until one is complete.
         sentApart = found.complete() ? null : apart;
         Rows own = ownRows(found.rows());
-        return change(own, apart.replace(own, found.missing()));
+        return change(own, apart.replace(own, found.missing()), blind);
     }
 
-    private WatchEvent.@Nullable Change change(Rows rows, List<Difference> differences) {
+    private WatchEvent.@Nullable Change change(Rows rows, List<Difference> differences, boolean blind) {
         IntList changed = new IntArrayList(0);
         List<String> left = new ArrayList<>(0);
         for (Difference difference : differences) {
             KnownRows.Known before = difference.before();
             int row = difference.row();
+            if (before == null && !unlocated.isEmpty()) {
+                before = unlocated.remove(rows.id(row));
+            } else if (before != null && row == KnownRows.GONE && contains(before.lat(), before.lon())) {
+                unlocated.put(before.id(), before);
+                continue;
+            }
             boolean inside = row != KnownRows.GONE && contains(rows.lat(row), rows.lon(row));
             if (inside) {
                 changed.add(row);
@@ -152,6 +166,13 @@ final class Watch {
                     left.add(before.id());
                 }
             }
+        }
+        if (!blind) {
+            for (KnownRows.Known gone : unlocated.values()) {
+                counts = counts.plus(gone.label(), -1);
+                left.add(gone.id());
+            }
+            unlocated.clear();
         }
         return changed.isEmpty() && left.isEmpty() ? null : new WatchEvent.Change(copy(rows, changed), left);
     }

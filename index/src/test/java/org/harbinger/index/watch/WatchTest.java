@@ -247,6 +247,44 @@ class WatchTest {
     }
 
     @Test
+    void aBlindWatchSaysThatASensorLeftOnlyOnceItSeesAgain() {
+        TestCluster cluster = TestCluster.withThreeCopies(5, 5);
+        List<Sensor> sensors = registerPushing(cluster, 400);
+        cluster.runSeconds(60);
+        cluster.settle();
+        View view = new View(cluster, "s0", WEST.withArea(new Area.Box(-0.3, 51.4, 0, 51.6)));
+
+        cluster.sim.network().isolate(cluster.machine("s0"));
+        cluster.runSeconds(1);
+        Registry registry = cluster.node("s1").registry();
+        CompletableFuture<?> removed = registry.delete("d399");
+        cluster.await(registry.putAll(IntStream.range(0, 100)
+                .mapToObj(n -> pushing(
+                        "d" + n,
+                        sensors.get(n + 100).lat(),
+                        sensors.get(n + 100).lon()))
+                .toList()));
+        cluster.await(removed);
+        List<String> lost = cluster.node("s0").topology().shardsOf(TestCluster.KIND).stream()
+                .filter(shard -> shard.members().contains("s0"))
+                .limit(1)
+                .flatMap(shard -> shard.members().stream())
+                .filter(server -> !server.equals("s0"))
+                .toList();
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.sim.network().heal();
+        cluster.runSeconds(20);
+        assertThat(view.complete).isFalse();
+        assertThat(view.count(WatchEvent.Change.class)).isPositive();
+        assertThat(view.sensors.size()).isEqualTo(400);
+
+        lost.forEach(cluster::start);
+        cluster.runSeconds(60);
+        assertThat(view.complete).isTrue();
+        assertThat(view.sensors).hasSize(399).doesNotContainKey("d399");
+    }
+
+    @Test
     void aReadingThatASlowLeaderLeftInDoubtFollowsAsSoonAsItIsSaved() {
         TestCluster cluster = new TestCluster(9, 3);
         List<Sensor> sensors = registerPushing(cluster, 40);
