@@ -1,6 +1,6 @@
-# For up to a second, an estimate has no `doubt` about evidence that is older than its kind's `max_age_s` (open)
+# For up to a second, an estimate has no `doubt` about evidence that is older than its kind's `max_age_s`
 
-An independent check found it on real processes, and `lab/bugs/searches/estimate_goes_by_old_max_age.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/searches/estimate_goes_by_old_max_age.py` shows it.
 
 **Promise:** P31 (docs/apps/search.md, "Look up one sensor": `doubt` says when a search would not trust the forecast), and P80 (a change to a kind gets its 200 once every shard uses it).
 
@@ -12,4 +12,9 @@ An independent check found it on real processes, and `lab/bugs/searches/estimate
 
 **How often:** every run, and after nearly every change or split.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** The asker sends the limit that its metadata gives, with that metadata's version. The shard turns away a version from before an acknowledged change, as it does for a search, and the asker tries again.
+A server of 0.3.0 sends and reads neither, and behaves as before.
+
+**Test.** `RegistryTest.shouldEstimateASensorAsASearchDoesAndSayWhenItIsInDoubt` changes the limit four times, and asks every server at once.
+
+**Cost.** A server that is cut off from the metadata, and has missed such a change, gives a 503 for an estimate.

@@ -1,6 +1,6 @@
-# After a change of a kind's max_age_s has its 200, /estimate goes by the old limit for up to a second (open)
+# After a change of a kind's max_age_s has its 200, /estimate goes by the old limit for up to a second
 
-An independent check found it on real processes, and `lab/bugs/writes/estimate_keeps_old_max_age.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/writes/estimate_keeps_old_max_age.py` shows it.
 
 **Promise:** P80 (docs/reference/write-order.md: a change to a kind gets its 200 once every shard uses it), and P31 (`doubt` is given where a search would distrust the forecast).
 
@@ -12,4 +12,4 @@ Steps, with no fault: a dock's reading is 100 s old. Set max_age_s to 10 and 3,6
 
 **How often:** in every run, in a quarter to a half of the estimates. --control waits 3 s after each 200.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Two checks found one bug. [The other account](estimate-goes-by-old-max-age.md) has the fix and its test.

@@ -1,6 +1,6 @@
-# The 90% interval can leave out most of the forecast, by the server's own account (open)
+# The 90% interval can leave out most of the forecast, by the server's own account
 
-An independent check found it on real processes, and `lab/bugs/searches/interval_misses_value.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/searches/interval_misses_value.py` shows it.
 
 **Promise:** P120 (docs/reference/search-api.md: `low` and `high` are a 90% interval; openapi.yaml, `Estimate.coverage`: "The least chance that the value is from low to high").
 
@@ -12,4 +12,9 @@ An independent check found it on real processes, and `lab/bugs/searches/interval
 
 **How often:** every run.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** `Quantiles` alone rounds these values, and it rounds the interval's ends outwards. A `high` at the last point of the axis is the kind's `max`.
+The OGC layer had a third rounding, to a float, and now shows the same numbers as a search.
+
+**Test.** `IntervalTest` asks for the probability of each interval, from an estimate and from a row. Without the fix the counter's was 0.0001, and a humidity's 0.69.
+
+**Cost.** An interval can be wider by one in its sixth digit.

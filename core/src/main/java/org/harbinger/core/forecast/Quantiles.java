@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -35,8 +36,8 @@ final class Quantiles {
         }
         return new ValueEstimate(
                 shown(Math.clamp(sketch.lastValue + change, kind.min(), kind.max())),
-                shown(greatestWith(LogOdds.level(1 - OUTSIDE), sketch)),
-                shown(greatestWith(LogOdds.level(OUTSIDE), sketch)));
+                Math.max(kind.min(), 0 - shownAsHigh(-greatestWith(LogOdds.level(1 - OUTSIDE), sketch))),
+                Math.min(kind.max(), shownAsHigh(greatestWith(LogOdds.level(OUTSIDE), sketch))));
     }
 
     /** The greatest value that the sensor reaches with at least the chance of a level. */
@@ -47,8 +48,13 @@ final class Quantiles {
         while (next < sketch.size && levels[next] >= level) {
             next++;
         }
-        if (next == 0 || next == sketch.size) {
-            return next == 0 ? sketch.kind.min() : sketch.edgeAt(positions[next - 1]);
+        if (next == 0) {
+            return sketch.kind.min();
+        }
+        if (next == sketch.size) {
+            // All that would lie beyond the kind's range is at its very end, which the axis has rounded.
+            boolean atEnd = positions[next - 1] == sketch.positionOf(sketch.kind.max());
+            return atEnd ? sketch.edgeAt(Axis.NOWHERE) : sketch.edgeAt(positions[next - 1]);
         }
         int point = next - 1;
         int position = positions[point]
@@ -59,6 +65,16 @@ final class Quantiles {
 
     /** Rounds to six digits, or to a whole number if that has more. */
     private static double shown(double value) {
+        return rounded(value, Math::rint);
+    }
+
+    /** As {@link #shown}, but never down, since much of the chance may be at that very value. An edge just above a value stands for it. */
+    private static double shownAsHigh(double value) {
+        double nearest = shown(value);
+        return nearest >= Math.nextDown(value) ? nearest : rounded(value, Math::ceil);
+    }
+
+    private static double rounded(double value, DoubleUnaryOperator toWhole) {
         int places = 0;
         while (places < POWERS_OF_TEN.length
                 && Math.abs(value) * POWERS_OF_TEN[places] < POWERS_OF_TEN[SHOWN_DIGITS - 1]) {
@@ -66,6 +82,6 @@ final class Quantiles {
         }
         return places == POWERS_OF_TEN.length
                 ? value
-                : Math.rint(value * POWERS_OF_TEN[places]) / POWERS_OF_TEN[places];
+                : toWhole.applyAsDouble(value * POWERS_OF_TEN[places]) / POWERS_OF_TEN[places];
     }
 }

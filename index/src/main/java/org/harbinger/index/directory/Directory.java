@@ -197,7 +197,7 @@ public final class Directory implements Registry {
         String id = sensorOf(found).sensor().id();
         Topology topology = metadata.topology();
         Kind kind = topology.requireKind(found.row().getHome().getKind());
-        AskEstimate ask = Estimates.ask(id, range, later, sureMillis());
+        AskEstimate ask = Estimates.ask(id, range, later, sureMillis(), kind, topology);
         ShardRead.Builder read = ShardRead.newBuilder().setEstimate(ask);
         return shards.read(
                         topology.shardAt(kind.name(), found.row().getHome().getCell())
@@ -205,7 +205,8 @@ public final class Directory implements Registry {
                         read)
                 .thenApply(reply -> {
                     if (!reply.hasEstimate()) {
-                        throw RetryDeadline.notYet("the sensor is moving, or its shard is being split");
+                        throw RetryDeadline.notYet(
+                                "the sensor is moving, its shard is being split, or this server has yet to hear of a change");
                     }
                     return Estimates.read(ask, kind, range != null, reply.getEstimate());
                 });

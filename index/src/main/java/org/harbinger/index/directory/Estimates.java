@@ -15,24 +15,33 @@ import org.harbinger.core.search.ForecastTime;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.directory.wire.AskEstimate;
 import org.harbinger.index.directory.wire.EstimateReply;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.Contents;
 import org.jspecify.annotations.Nullable;
 
 /** One sensor's estimate: as a replica makes it, and as an app gets it. */
 final class Estimates {
     private static final Range ANY = new Range(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY);
-    private static final MathContext SHOWN_DIGITS = new MathContext(6);
+    private static final MathContext PROBABILITY_DIGITS = new MathContext(6);
 
     private Estimates() {}
 
-    static AskEstimate ask(String id, @Nullable Range range, @Nullable LaterTime later, long nowMillis) {
+    static AskEstimate ask(
+            String id, @Nullable Range range, @Nullable LaterTime later, long nowMillis, Kind kind, Topology metadata) {
         Range asked = range == null ? ANY : range;
         AskEstimate.Builder ask = AskEstimate.newBuilder()
                 .setId(id)
                 .setAtMs(nowMillis)
+                .setMaxAgeS(metadata.maxAgeSeconds(kind.name()))
+                .setMetadataVersion(metadata.version())
                 .setMin(asked.min())
                 .setMax(asked.max());
         return (later == null ? ask : ask.setForecastForMs(later.resolve(nowMillis))).build();
+    }
+
+    /** Whether it may have missed an acknowledged change of its kind. A shard turns it away then, as it would a search. */
+    static boolean isOutdated(AskEstimate ask, long leastMetadataVersion) {
+        return ask.hasMetadataVersion() && ask.getMetadataVersion() < leastMetadataVersion;
     }
 
     static EstimateReply make(Contents shard, int slot, AskEstimate ask) {
@@ -44,7 +53,7 @@ final class Estimates {
                 : ForecastTime.now(ask.getAtMs());
         Estimate estimate = shard.forecaster().estimate(slot, time);
         SensorTable table = shard.table();
-        boolean old = ageMillis > evidence.maxAgeMillis();
+        boolean old = ageMillis > (ask.hasMetadataVersion() ? ask.getMaxAgeS() * 1000L : evidence.maxAgeMillis());
         EstimateReply.Builder reply = EstimateReply.newBuilder();
         if (estimate != null
                 && !table.has(slot, SensorTable.OUTDATED)
@@ -75,9 +84,9 @@ final class Estimates {
                 ask.getId(),
                 kind.name(),
                 kind.unit(),
-                known ? shown(reply.getExpected()) : null,
-                known ? shown(reply.getLow()) : null,
-                known ? shown(reply.getHigh()) : null,
+                known ? finite(reply.getExpected()) : null,
+                known ? finite(reply.getLow()) : null,
+                known ? finite(reply.getHigh()) : null,
                 ValueEstimate.COVERAGE,
                 known ? reply.getAgeMs() / 1000 : null,
                 known && withProbability ? shown(reply.getProbability()) : null,
@@ -85,7 +94,11 @@ final class Estimates {
                 ask.hasForecastForMs() ? Instant.ofEpochMilli(ask.getForecastForMs()) : null);
     }
 
-    private static @Nullable Double shown(double value) {
-        return Double.isFinite(value) ? new BigDecimal(value, SHOWN_DIGITS).doubleValue() : null;
+    private static @Nullable Double finite(double value) {
+        return Double.isFinite(value) ? value : null;
+    }
+
+    private static @Nullable Double shown(double probability) {
+        return Double.isFinite(probability) ? new BigDecimal(probability, PROBABILITY_DIGITS).doubleValue() : null;
     }
 }

@@ -38,7 +38,9 @@ final class ShardInspector {
             reply.setKindModel(shard.view().kindModelOrLearnt());
         }
         Contents contents = shard.contents();
-        if (read.hasEstimate() && contents != null) {
+        if (read.hasEstimate()
+                && contents != null
+                && !Estimates.isOutdated(read.getEstimate(), shard.leastMetadataVersion())) {
             int slot = contents.table().slotOf(read.getEstimate().getId());
             if (slot != SensorTable.NO_SLOT) {
                 reply.setEstimate(Estimates.make(contents, slot, read.getEstimate()));

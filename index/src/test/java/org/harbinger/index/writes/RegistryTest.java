@@ -149,6 +149,14 @@ class RegistryTest {
         cluster.await(cluster.admin().changeKind(KIND, kind -> kind.withMaxAgeSeconds(30)));
         cluster.runSeconds(3);
         assertThat(cluster.await(registry.estimate("dock", five)).doubt()).isEqualTo(Doubt.OLD_EVIDENCE);
+        for (int seconds : List.of(3_000, 30, 3_000, 30)) {
+            cluster.await(cluster.admin().changeKind(KIND, kind -> kind.withMaxAgeSeconds(seconds)));
+            for (String server : cluster.running()) {
+                assertThat(cluster.await(cluster.node(server).registry().estimate("dock", five))
+                                .doubt())
+                        .isEqualTo(seconds == 30 ? Doubt.OLD_EVIDENCE : null);
+            }
+        }
     }
 
     @Test
