@@ -1,6 +1,6 @@
-# A search of many small polygons with a buffer fails on an idle, healthy server, however often it is repeated (open)
+# A search of many small polygons with a buffer fails on an idle, healthy server, however often it is repeated
 
-An independent check found it on real processes, and `lab/bugs/searches/many_polygons_never_answered.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/searches/many_polygons_never_answered.py` shows it.
 
 **Promise:** P119 and P28 (docs/apps/shapes.md: a shape of up to 10,000 positions has every guarantee, and outside faults answers are whole), P27 (a search ends within about 8 s past `wait_ms`), and P68 (a 429 is for an overloaded server).
 
@@ -12,4 +12,7 @@ An independent check found it on real processes, and `lab/bugs/searches/many_pol
 
 **How often:** every run. The script prints the server's CPU time, to show that the cause is not a busy machine.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** `UnionShape` is a binary tree of boxes, over its parts in the order of their cells. A place is tried only against the parts whose boxes hold it.
+JTS's `STRtree` was the other option. Its queries cannot stop at the first hit, which matters with a wide buffer, and it knows no antimeridian.
+
+**Tests.** `DrawnShapesTest` holds random unions to their parts, and counts the shapes that a place meets among 1,500 plots: under 100, where it met all 3,000.

@@ -34,6 +34,11 @@ final class BoundingBoxes {
         return KNOWN.getUnchecked(area);
     }
 
+    /** A box that holds a ring on the {@link FlatMap}, and all within a buffer of it. */
+    static S2LatLngRect around(Coordinate[] ring, double bufferMeters) {
+        return grown(CoordinateArrays.envelope(ring), bufferMeters + Cells.MARGIN_METERS);
+    }
+
     private static S2Region measure(DrawnArea area) {
         List<Envelope> parts = area.matchDrawn(BoundingBoxes::shells, BoundingBoxes::edgesInReach);
         int partsInBox = Math.ceilDiv(parts.size(), MOST_BOXES);

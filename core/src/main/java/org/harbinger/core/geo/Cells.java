@@ -102,7 +102,7 @@ public final class Cells {
         return inDegrees(regionOf(area).getRectBound());
     }
 
-    private static Area.Box inDegrees(S2LatLngRect result) {
+    static Area.Box inDegrees(S2LatLngRect result) {
         return new Area.Box(
                 Math.clamp(result.lngLo().degrees(), -180, 180),
                 Math.clamp(result.latLo().degrees(), -90, 90),

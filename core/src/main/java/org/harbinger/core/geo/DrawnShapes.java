@@ -46,12 +46,16 @@ public final class DrawnShapes {
     }
 
     private static Shape prepare(PolygonArea area) {
-        List<Shape> parts = new ArrayList<>();
-        area.polygons().forEach(polygon -> parts.add(new PolygonShape(polygon)));
-        for (Coordinate[] ring : bufferedLines(area)) {
-            parts.add(new RouteShape(new LineIndex(ring), area.bufferMeters(), 0, Double.POSITIVE_INFINITY));
+        List<UnionShape.Part> parts = new ArrayList<>();
+        for (PolygonArea.Polygon polygon : area.polygons()) {
+            Coordinate[] shell = FlatMap.ring(polygon.rings().getFirst());
+            parts.add(new UnionShape.Part(new PolygonShape(polygon), BoundingBoxes.around(shell, 0)));
         }
-        return parts.size() == 1 ? parts.getFirst() : new UnionShape(parts);
+        for (Coordinate[] ring : bufferedLines(area)) {
+            Shape buffer = new RouteShape(new LineIndex(ring), area.bufferMeters(), 0, Double.POSITIVE_INFINITY);
+            parts.add(new UnionShape.Part(buffer, BoundingBoxes.around(ring, area.bufferMeters())));
+        }
+        return parts.size() == 1 ? parts.getFirst().shape() : UnionShape.of(parts);
     }
 
     /** Whether preparing or searching an area may take too long for an event loop. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -74,6 +75,57 @@ class DrawnShapesTest {
                         .isTrue();
             }
         }
+    }
+
+    @Property(seed = "3", tries = 200, shrinking = ShrinkingMode.OFF)
+    void manyPolygonsHoldWhatAnyOfThemOrItsBufferDoes(@ForAll long seed) {
+        Random random = new Random(seed);
+        Point middle = somewhere(random);
+        double size = Math.pow(10, random.nextDouble(-4, -1));
+        double bufferMeters = random.nextBoolean() ? 0 : size * random.nextDouble(1_000, 50_000);
+        List<Positions> rings = Stream.generate(
+                        () -> written(star(near(middle, size, random), size / 5, 5, random), random))
+                .limit(2 + random.nextInt(30))
+                .toList();
+        PolygonArea area = union(rings, bufferMeters);
+
+        for (int i = 0; i < 50; i++) {
+            Point place = wrapped(near(middle, size, random));
+            boolean inside = rings.stream()
+                    .<Area>flatMap(ring -> bufferMeters == 0
+                            ? Stream.of(PolygonArea.of(ring))
+                            : Stream.of(PolygonArea.of(ring), RouteArea.of(ring, bufferMeters)))
+                    .anyMatch(part -> Shape.of(part).contains(place.lat(), place.lon()));
+            assertAgrees(area, place, inside, size, random);
+        }
+    }
+
+    @Test
+    void aPlaceIsTriedAgainstFewOfManyPlots() {
+        Random random = new Random(1);
+        Point city = new Point(51.5, -0.2);
+        List<Positions> plots = Stream.generate(() -> written(star(near(city, 0.1, random), 0.0005, 4, random), random))
+                .limit(1_500)
+                .toList();
+        Shape shape = Shape.of(union(plots, 50));
+
+        for (int i = 0; i < 100; i++) {
+            assertThat(shapesTried(shape, near(city, 0.1, random))).isLessThan(100);
+        }
+    }
+
+    private static int shapesTried(Shape shape, Point place) {
+        return shape instanceof UnionShape(Shape bounds, List<Shape> parts) && bounds.contains(place.lat(), place.lon())
+                ? 1 + parts.stream().mapToInt(part -> shapesTried(part, place)).sum()
+                : 1;
+    }
+
+    private static PolygonArea union(List<Positions> shells, double bufferMeters) {
+        return new PolygonArea(
+                shells.stream()
+                        .map(shell -> new PolygonArea.Polygon(List.of(shell)))
+                        .toList(),
+                bufferMeters);
     }
 
     /** Everything that an index or a coordinator may ask about a place, or about a box around it. */
