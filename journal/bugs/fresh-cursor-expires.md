@@ -1,6 +1,6 @@
-# A `next` link that is seconds old gets a 410, once its listing's first page is five minutes old (open)
+# A `next` link that is seconds old gets a 410, once its listing's first page is five minutes old
 
-An independent check found it on real processes, and `lab/bugs/searches/fresh_cursor_expires.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/searches/fresh_cursor_expires.py` shows it.
 
 **Promise:** P12 (docs/apps/search.md, "Get every page": "A `next` normally works for five minutes or more"; docs/reference/guarantees.md, "Limits of promise 2"). No page says that the whole listing must end within five minutes.
 
@@ -12,4 +12,11 @@ An independent check found it on real processes, and `lab/bugs/searches/fresh_cu
 
 **How often:** every run.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Each later page that gives a cursor renews its pins. `PinRenewals` gathers them for a second, and sends them to every replica of the shards that are still to be listed. `TableCompaction` keeps what the earliest pin
+of the last five minutes needs. It keeps nothing for over an hour, and a server that is short of heap still keeps only 10 s. The call is new, so it waits for cluster version 9.
+
+**Options.** Renewing on the replica that serves the page would pass the script. But the next page may come from another replica, and a listing in cell order has not yet touched its later shards. A longer life for all records would multiply their heap.
+
+**Test.** `SlowListingTest` reads a page every 295 s from three servers. It also shows that an abandoned listing expires, and so does one that is renewed for ever.
+
+**Cost.** At most one small message a second between two servers. While a slow listing runs, what changes leave behind stays for up to an hour.

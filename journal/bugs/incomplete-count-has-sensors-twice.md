@@ -1,6 +1,6 @@
-# With no recovery, an incomplete count has moved sensors twice, and is higher than the number of sensors (open)
+# With no recovery, an incomplete count has moved sensors twice, and is higher than the number of sensors
 
-An independent check found it on real processes, and `lab/bugs/recovery/incomplete_count_has_sensors_twice.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/recovery/incomplete_count_has_sensors_twice.py` shows it.
 
 **Promise:** P15 (docs/reference/guarantees.md lets a count include sensors that have left a shard only during a forced recovery).
 
@@ -8,4 +8,8 @@ An independent check found it on real processes, and `lab/bugs/recovery/incomple
 
 **Cause:** a count adds the stale replica's part to the current ones. Only a listing lets its stale rows give way. How often: 2 of 2 runs.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A count follows the listing's rule. If a part that is not current has sensors, and so does another part, it compares their rows. With over 10,000 sensors it leaves out the parts that are not current.
+
+**Test.** `StaleCopyTest` counted 201 of 200 without the fix.
+
+**Cost.** Such a count takes a second round, with up to 10,000 rows. A larger one is lower than before, and names the same `missing`.

@@ -1,6 +1,6 @@
-# A route of over 128 points gets incomplete answers from a healthy server, while sensors move out of it (open)
+# A route of over 128 points gets incomplete answers from a healthy server, while sensors move out of it
 
-An independent check found it on real processes, and `lab/bugs/searches/route_incomplete_beside_moves.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/searches/route_incomplete_beside_moves.py` shows it.
 
 **Promise:** P28 and P119 (docs/reference/guarantees.md, "When the answer is still complete": a sensor that moves during the search leaves it complete, and the table of incomplete answers has no such case).
 
@@ -12,4 +12,7 @@ An independent check found it on real processes, and `lab/bugs/searches/route_in
 
 **How often:** every run so far (5 of 634 and 8 of 629 answers), and 13 of about 790 on three servers.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** The shard that a sensor left has the exact shape, and is off the loop. It now names the destination only if that is inside. The reply's format is the same.
+Having shards name every arrival in the bounding box would not do, since a shard that the route does not touch is never asked.
+
+**Test.** `QuickMovesTest.aSensorThatLeavesALongRouteIsMissedOnlyIfItJoinsItElsewhere`.

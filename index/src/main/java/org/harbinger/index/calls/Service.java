@@ -37,6 +37,8 @@ public enum Service {
     /** The pins of a listing over many shards are kept by a few servers. */
     KEEP_PINS(42),
     FIND_PINS(43),
+    /** Listings that are still being read ask replicas to keep what their pins need. */
+    RENEW_PINS(44),
     /** A server is to write a cluster version to its folder. */
     PREPARE_VERSION(70),
     QUALITY(29),

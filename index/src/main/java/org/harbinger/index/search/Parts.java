@@ -108,6 +108,13 @@ record Parts(List<ShardPart> all) {
         return merged;
     }
 
+    /** Whether a part that is not current has sensors, which another part could have too. */
+    boolean mayHaveStaleCopies() {
+        List<ShardPart> filled =
+                all.stream().filter(part -> part.counts().inScope() > 0).toList();
+        return filled.size() > 1 && !new Parts(filled).complete();
+    }
+
     /** The rows of parts that are not current whose sensors a current part has, each by its {@link #copyName}. */
     Set<String> staleCopies() {
         if (complete()) {

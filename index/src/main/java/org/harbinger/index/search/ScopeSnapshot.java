@@ -78,10 +78,10 @@ record ScopeSnapshot(
                 then.accept(raw);
             } else if (rowLimit > 0 && parts.rowsLeft() == 0) {
                 then.accept(raw.lessRepeatsAmong(parts));
-            } else if (parts.complete() || query.mode() == Mode.COUNT) {
+            } else if (parts.complete() || (query.mode() == Mode.COUNT && !parts.mayHaveStaleCopies())) {
                 askAbout(suspects, parts, inDoubt);
             } else {
-                forPagesInDoubt(parts, inDoubt, suspects);
+                withoutStaleCopies(parts, inDoubt, suspects);
             }
         }
 
@@ -103,7 +103,7 @@ record ScopeSnapshot(
          * A replica that is not current may hold a sensor that left long ago, without knowing, and only a look at every
          * row shows which. If there are too many for that, its rows are left out.
          */
-        private void forPagesInDoubt(Parts parts, boolean inDoubt, Set<String> suspects) {
+        private void withoutStaleCopies(Parts parts, boolean inDoubt, Set<String> suspects) {
             if (rowLimit < Query.MAX_LIMIT && parts.counts().inScope() <= Query.MAX_LIMIT) {
                 new Taker(execution, query, metadata, ranges, Query.MAX_LIMIT, moves, then).round(2);
             } else {

@@ -67,8 +67,7 @@ public final class LocationEpochs {
     }
 
     static boolean isNear(Point one, Point other) {
-        return Shape.of(new Area.Circle(one.getLat(), one.getLon(), SAME_PLACE_METERS))
-                .contains(other.getLat(), other.getLon());
+        return samePlaceAs(one.getLat(), one.getLon()).contains(other.getLat(), other.getLon());
     }
 
     /** Whether small moves, with one more to {@code place}, add up to a large one. A sample may be from any place on the way. */
@@ -156,5 +155,10 @@ public final class LocationEpochs {
 
     long heapBytes() {
         return bySlot.size() * STAY_BYTES + visitedPoints * POINT_BYTES;
+    }
+
+    /** Where a reading that was taken at a place is evidence. */
+    public static Shape samePlaceAs(double lat, double lon) {
+        return Shape.of(new Area.Circle(lat, lon, SAME_PLACE_METERS));
     }
 }

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.index.shard.wire.Mover;
+import org.harbinger.index.shard.wire.Point;
 import org.harbinger.index.shard.wire.Step;
 
 /**
@@ -66,16 +67,25 @@ public final class Movers {
         return steps().map(noted -> noted.at(latestNanos)).toList();
     }
 
-    /** Those whose place here is in an area. Call it after reading the table. */
+    /**
+     * Those whose place here is in an area. Call it after reading the table. A destination outside the area is left out, since
+     * a coordinator's loop has no time to test an intricate shape.
+     */
     public List<Mover> within(Area area, long nowNanos) {
         if (byId.isEmpty()) {
             return List.of();
         }
         Shape shape = Shape.of(area);
-        return steps().filter(noted -> shape.contains(
-                        noted.mover.getPlace().getLat(), noted.mover.getPlace().getLon()))
+        return steps().filter(noted -> contains(shape, noted.mover.getPlace()))
                 .map(noted -> noted.at(nowNanos))
+                .map(mover -> mover.hasDestination() && !contains(shape, mover.getDestination())
+                        ? mover.toBuilder().clearDestination().build()
+                        : mover)
                 .toList();
+    }
+
+    private static boolean contains(Shape shape, Point place) {
+        return shape.contains(place.getLat(), place.getLon());
     }
 
     private Stream<Noted> steps() {

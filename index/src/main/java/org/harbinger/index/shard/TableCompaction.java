@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Command;
@@ -17,6 +18,9 @@ final class TableCompaction {
     /** A departure record, and so a cursor, lasts this long. */
     private static final long DEPARTURE_LIFE_NANOS = 300_000_000_000L;
 
+    /** Listings that are still being read can make it last this long. */
+    private static final long LONGEST_DEPARTURE_LIFE_NANOS = 3_600_000_000_000L;
+
     /** On a server that is short of heap, records outlast a query and no more: an old listing gives way to writes. */
     private static final long SHORT_DEPARTURE_LIFE_NANOS = Movers.LIFE_NANOS;
 
@@ -25,7 +29,7 @@ final class TableCompaction {
     private static final int LEAST_NEW_SLOTS = 500;
     private static final int LEAST_EXPIRED_SLOTS = 64;
 
-    /** The shard had reached this change by this time. */
+    /** A change, and when the shard had reached it or a pin to it was renewed. */
     private record Mark(long atNanos, long change) {}
 
     private final ShardContext context;
@@ -33,6 +37,12 @@ final class TableCompaction {
     private final Consumer<ShardState> takeOver;
     /** Oldest first. */
     private final Deque<Mark> marks = new ArrayDeque<>();
+
+    /** The earliest pin that has been renewed since the last look. Any thread may lower it. */
+    private final AtomicLong renewedChange = new AtomicLong(Long.MAX_VALUE);
+
+    /** What those looks found, oldest first, for as long as a cursor lasts. */
+    private final Deque<Mark> renewals = new ArrayDeque<>();
 
     private @Nullable Rebuild rebuild;
     private long rebuildWritableToCell;
@@ -77,6 +87,11 @@ final class TableCompaction {
         rebuild = null;
     }
 
+    /** Any thread. */
+    void renewPin(long change) {
+        renewedChange.accumulateAndGet(change, Math::min);
+    }
+
     void tend(ShardState state) {
         SensorTable table = state.table;
         long nowNanos = context.clock().monotonicNanos();
@@ -86,7 +101,8 @@ final class TableCompaction {
         }
         int worthFreeing = Math.max(LEAST_EXPIRED_SLOTS, table.slots() / 8);
         boolean cramped = table.slots() - table.size() >= worthFreeing && context.isShortOfHeap();
-        expire(table, nowNanos - (cramped ? SHORT_DEPARTURE_LIFE_NANOS : DEPARTURE_LIFE_NANOS));
+        expire(table, nowNanos - DEPARTURE_LIFE_NANOS, earliestPin(nowNanos));
+        expire(table, nowNanos - (cramped ? SHORT_DEPARTURE_LIFE_NANOS : LONGEST_DEPARTURE_LIFE_NANOS), Long.MAX_VALUE);
 
         boolean quiet = nowNanos - changedNanos >= QUIET_NANOS;
         if (quiet) {
@@ -102,9 +118,20 @@ final class TableCompaction {
         }
     }
 
-    private void expire(SensorTable table, long beforeNanos) {
+    private long earliestPin(long nowNanos) {
+        long renewed = renewedChange.getAndSet(Long.MAX_VALUE);
+        if (renewed != Long.MAX_VALUE) {
+            renewals.add(new Mark(nowNanos, renewed));
+        }
+        renewals.removeIf(renewal -> nowNanos - renewal.atNanos > DEPARTURE_LIFE_NANOS);
+        return renewals.stream().mapToLong(Mark::change).min().orElse(Long.MAX_VALUE);
+    }
+
+    private void expire(SensorTable table, long beforeNanos, long throughChange) {
         long before = expiredChange;
-        while (!marks.isEmpty() && marks.getFirst().atNanos - beforeNanos < 0) {
+        while (!marks.isEmpty()
+                && marks.getFirst().atNanos - beforeNanos < 0
+                && marks.getFirst().change <= throughChange) {
             expiredChange = marks.removeFirst().change;
         }
         if (expiredChange != before) {

@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
+import org.harbinger.api.Positions;
+import org.harbinger.api.RouteArea;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.core.geo.Shape;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
@@ -80,6 +84,30 @@ class QuickMovesTest {
                 .isNotEmpty();
     }
 
+    @Test
+    void aSensorThatLeavesALongRouteIsMissedOnlyIfItJoinsItElsewhere() {
+        Area past = routeTo(inLast.lat() + 0.001);
+        Area through = routeTo(inLast.lat());
+        ShardPart pastTarget = part(past, inLast, () -> {});
+        ShardPart throughTarget = part(through, inLast, () -> {});
+        moveTo(inLast.lat(), inLast.lon());
+
+        assertThat(Shape.around(past).contains(inLast.lat(), inLast.lon())).isTrue();
+        assertThat(new Parts(List.of(part(past, inFirst, () -> {}), pastTarget)).movesInDoubt(past, roundNanos()))
+                .isEmpty();
+        assertThat(new Parts(List.of(part(through, inFirst, () -> {}), throughTarget))
+                        .movesInDoubt(through, roundNanos()))
+                .isNotEmpty();
+    }
+
+    /** From the first sensor out of town, and then right across it at a latitude. */
+    private Area routeTo(double lat) {
+        List<Area.Point> line =
+                new ArrayList<>(List.of(new Area.Point(inFirst.lat(), inFirst.lon()), new Area.Point(51.4, -0.3)));
+        IntStream.range(0, 200).forEach(n -> line.add(new Area.Point(lat, -0.3 + n * 0.0015)));
+        return RouteArea.of(Positions.of(line), 20);
+    }
+
     private boolean isFrozenInFirst() {
         SensorTable table = contentsAt(inFirst).table();
         int slot = table.slotOf(ID);
@@ -97,6 +125,10 @@ class QuickMovesTest {
 
     /** The part of the shard that holds a sensor, whose thread is held up once it has chosen the change to show. */
     private ShardPart part(Sensor held, Runnable meanwhile) {
+        return part(TOWN, held, meanwhile);
+    }
+
+    private ShardPart part(Area area, Sensor held, Runnable meanwhile) {
         Clock real = cluster.clock("s0");
         Clock stalling = new Clock() {
             @Override
@@ -112,7 +144,7 @@ class QuickMovesTest {
         };
         Contents contents = contentsAt(held);
         PartRequest request = new PartRequest(
-                TestCluster.everything().withArea(TOWN),
+                TestCluster.everything().withArea(area),
                 0,
                 contents.fromCell(),
                 contents.toCell(),

@@ -66,6 +66,12 @@ class StaleCopyTest {
         assertThat(queries)
                 .allSatisfy(query ->
                         assertThat(latitudesOf(old.id(), behind, query)).containsExactly(neighbour.lat()));
+        for (Area area : List.of(around, Area.EVERYWHERE)) {
+            assertThat(cluster.search(behind, Query.of(KIND, area, Range.atLeast(5), Mode.COUNT))
+                            .counts()
+                            .inScope())
+                    .isEqualTo(sensors.size());
+        }
     }
 
     private List<Double> latitudesOf(String id, String server, Query query) {
