@@ -121,7 +121,13 @@ public final class Credentials {
                 if (!fresh.trust.clusterId().equals(clusterId()) || (name != null && !fresh.identity.mayBe(name))) {
                     throw new IOException("they belong to another cluster, server or gateway");
                 }
-                loaded = fresh;
+                TrustList trust = fresh.trust.keepingRevocationsOf(loaded.trust);
+                if (!trust.equals(fresh.trust)) {
+                    LOG.warn(
+                            "{} is old or cut off. The revocations that it lacks hold only until a restart; copy the newest there",
+                            folder.resolve(TrustList.FILE));
+                }
+                loaded = new Loaded(found, trust, fresh.identity, fresh.listening, fresh.dialling);
                 lastProblem = null;
                 LOG.info("Took up the new credentials in {}", folder);
             }

@@ -79,11 +79,12 @@ record Pem(List<X509Certificate> certificates, List<X509CRL> revocations, List<P
     String text() throws IOException {
         StringWriter text = new StringWriter();
         try (PemWriter writer = new PemWriter(text)) {
-            for (X509Certificate certificate : certificates) {
-                writer.writeObject(new PemObject(CERTIFICATE, certificate.getEncoded()));
-            }
+            // These come first, so that a copy which is cut off has no certificate without them.
             for (X509CRL list : revocations) {
                 writer.writeObject(new PemObject(REVOCATIONS, list.getEncoded()));
+            }
+            for (X509Certificate certificate : certificates) {
+                writer.writeObject(new PemObject(CERTIFICATE, certificate.getEncoded()));
             }
             for (PrivateKey key : keys) {
                 writer.writeObject(new PemObject(KEY, key.getEncoded()));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,6 +35,13 @@ record TrustList(List<X509Certificate> authorities, Set<BigInteger> revoked) {
                                         .stream())
                         .map(X509CRLEntry::getSerialNumber)
                         .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    /** This list, with the revocations of an earlier one too. No command takes a revocation back. */
+    TrustList keepingRevocationsOf(TrustList earlier) {
+        Set<BigInteger> all = new HashSet<>(revoked);
+        all.addAll(earlier.revoked);
+        return new TrustList(authorities, Set.copyOf(all));
     }
 
     /** The common name, which every authority of one cluster shares. */

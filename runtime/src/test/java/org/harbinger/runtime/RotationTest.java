@@ -180,6 +180,42 @@ class RotationTest {
         assertThat(call()).isInstanceOf(Peer.class);
     }
 
+    @Test
+    void noCutOffCopyOfTheTrustFileUndoesARevocation() throws IOException {
+        X509Certificate leaked = Pem.read(folder.resolve("gateway/gateway.pem")).certificate();
+        issuer.revoke(GATEWAY, false);
+        issuer.addAuthority();
+        String whole = Files.readString(folder.resolve("operator/ca.pem"));
+
+        for (int length = 0; length <= whole.length(); length++) {
+            Files.writeString(folder.resolve("server/ca.pem"), whole.substring(0, length));
+            try {
+                assertThat(TrustList.read(folder.resolve("server")).isRevoked(leaked))
+                        .as("after %d characters", length)
+                        .isTrue();
+            } catch (IOException refused) {
+                assertThat(length).isLessThan(whole.length());
+                assertThat(refused).hasMessageContaining("ca.pem is not a");
+            }
+        }
+    }
+
+    /** The older file is also what is left of one from 0.3.0 that is cut off after its certificate. */
+    @Test
+    void aRunningProcessKeepsItsRevocationsWhenItsNewCertificateComesWithAnOlderTrustFile() throws Exception {
+        String older = Files.readString(folder.resolve("server/ca.pem"));
+        String oldKey = server.secret();
+        issuer.revoke(GATEWAY, false);
+        distribute();
+
+        issuer.issue(SERVER, folder.resolve("server"));
+        Files.writeString(folder.resolve("server/ca.pem"), older);
+        reload();
+
+        assertThat(server.secret()).isNotEqualTo(oldKey);
+        assertThat(call()).isEqualTo(address);
+    }
+
     private void issueBoth() throws IOException {
         issuer.issue(SERVER, folder.resolve("server"));
         issuer.issue(GATEWAY, folder.resolve("gateway"));
