@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.metadata.Entries;
@@ -103,6 +104,20 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         return new MetadataWriter.Edit(
                 gateways.stream().map(Gateway::id).map(MetadataWriter::gateway).toList(),
                 entries(seen, seen.cluster().toBuilder()));
+    }
+
+    /** The same, on the condition that any gateways which it adds still fit when it commits. */
+    MetadataWriter.Edit editUpTo(int mostGateways, Topology seen) {
+        MetadataWriter.Edit edit = edit(seen);
+        Stream<Entry> condition = gateways.stream()
+                .filter(gateway -> seen.gateway(gateway.id()) == null)
+                .limit(1)
+                .map(added -> Entries.of(added).toBuilder()
+                        .setOnlyCompared(true)
+                        .setMostGateways(mostGateways)
+                        .build());
+        return new MetadataWriter.Edit(
+                edit.things(), Stream.concat(edit.entries().stream(), condition).toList());
     }
 
     private List<Entry> entries(Topology seen, ClusterEntry.Builder cluster) {

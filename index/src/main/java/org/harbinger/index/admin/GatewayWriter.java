@@ -18,6 +18,11 @@ import org.harbinger.index.metadata.Topology;
 record GatewayWriter(
         MetadataCache metadata, MetadataWriter writer, Versions versions, Restores restores, ShardNotices notices) {
     CompletableFuture<List<Gateway>> write(Function<Topology, GatewayWrite> plan) {
+        return write(plan, 0);
+    }
+
+    /** Unless {@code mostGateways} is 0, a write that adds gateways commits only if that leaves the cluster no more. */
+    CompletableFuture<List<Gateway>> write(Function<Topology, GatewayWrite> plan, int mostGateways) {
         return metadata.serve(deadline -> {
             AtomicReference<List<Gateway>> saved = new AtomicReference<>(List.of());
             AtomicBoolean anyExisted = new AtomicBoolean();
@@ -34,7 +39,9 @@ record GatewayWriter(
                         saved.set(write.gateways());
                         // One that is as it was counts too, since this may repeat a write that a shard never heard of.
                         anyExisted.set(write.gateways().stream().anyMatch(one -> seen.gateway(one.id()) != null));
-                        return write.edit(seen);
+                        return mostGateways > 0 && versions.has(ClusterVersion.SAFER_RULES)
+                                ? write.editUpTo(mostGateways, seen)
+                                : write.edit(seen);
                     }))
                     .thenCompose(
                             written -> anyExisted.get() ? notices.bindToMetadata(written, deadline) : Futures.done())

@@ -35,7 +35,7 @@ import org.harbinger.runtime.Host;
 
 /** The {@link Admin} of one server. It passes each operation to the class that carries it out, unless it is one edit of the cluster's entry. */
 public final class MetadataAdmin implements Admin {
-    /** A lost partition of the directory must not keep the operator from hearing soon that a leaked token is replaced. */
+    /** A lost shard or partition of the directory must not keep the operator from hearing soon that a leaked token is replaced. */
     private static final long TOKEN_FENCE_NANOS = 5_000_000_000L;
 
     private final Host host;
@@ -122,7 +122,7 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<List<Gateway>> changeGateways(
             Function<Topology, List<Gateway>> change, Set<String> toldToPause) {
-        return gatewayWriter.write(seen -> GatewayWrite.of(change.apply(seen), toldToPause, seen));
+        return gatewayWriter.write(seen -> GatewayWrite.of(change.apply(seen), toldToPause, seen), MAX_GATEWAYS);
     }
 
     @Override
@@ -181,7 +181,7 @@ public final class MetadataAdmin implements Admin {
         return metadata.serve(deadline -> new KeyWriter(writer, name, deadline).revoke());
     }
 
-    /** The fence stops a write to a sensor that was judged by the old token, and has yet to commit. */
+    /** The fence stops a write to a sensor that was judged by the old token, and has yet to commit. A push is judged as it is logged. */
     @Override
     public CompletableFuture<Void> setOperatorTokenHash(String hash) {
         return metadata.serve(deadline -> writer.edit(
@@ -192,8 +192,9 @@ public final class MetadataAdmin implements Admin {
                 // A server that has not heard of it would give way to a recovery with the old token.
                 .thenCompose(saved ->
                         new Announcer(host, metadata, watch).announce(saved).thenApply(_ -> saved))
-                .thenCompose(saved -> directory
-                        .fenceAll(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS))
+                .thenCompose(saved -> CompletableFuture.allOf(
+                                directory.fenceAll(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS)),
+                                notices.settleLogs(saved, new RetryDeadline(host, TOKEN_FENCE_NANOS)))
                         .exceptionally(failure -> {
                             throw new Refusal(
                                     Refusal.Code.UNAVAILABLE,

@@ -39,6 +39,14 @@ record ShardNotices(Announcer announcer, ShardCalls shards) {
         return close(saved.kinds(), saved, deadline);
     }
 
+    /** Completes once all that was in any shard's log has been applied, or never will be. */
+    CompletableFuture<Void> settleLogs(Topology saved, RetryDeadline deadline) {
+        Command.Builder changingNothing =
+                Command.newBuilder().setDistrust(Distrust.newBuilder().setCautious(true));
+        return Futures.discard(
+                Futures.each(saved.kinds(), kind -> shards.submitToAllAtOnce(kind.name(), changingNothing, deadline)));
+    }
+
     /** A server that is marked as down may still lead a shard. */
     private CompletableFuture<Void> bind(Collection<Kind> kinds, Topology saved, RetryDeadline deadline) {
         return announcer

@@ -38,7 +38,8 @@ final class MetadataMachine implements StateMachine {
     public ByteString apply(long index, ByteString command) {
         Change change = Futures.parse(Change.parser(), command);
         boolean applies =
-                change.getEntriesList().stream().allMatch(entry -> entry.getVersion() == topology.versionOf(entry));
+                change.getEntriesList().stream().allMatch(entry -> entry.getVersion() == topology.versionOf(entry))
+                        && hasRoomForGateways(change);
         if (change.hasRecovered()) {
             Topology newest = topology.with(change.getRecovered());
             List<Entry> entries = new ArrayList<>(newest.since(0).getEntriesList());
@@ -54,6 +55,17 @@ final class MetadataMachine implements StateMachine {
                 .setVersion(topology.version())
                 .build()
                 .toByteString();
+    }
+
+    /** Its author has counted, but not the gateways that others have added since. */
+    private boolean hasRoomForGateways(Change change) {
+        long added = change.getEntriesList().stream()
+                .filter(entry -> entry.hasGateway() && !entry.getOnlyCompared())
+                .filter(entry -> topology.gateway(entry.getGateway().getId()) == null)
+                .count();
+        return change.getEntriesList().stream()
+                .mapToInt(Entry::getMostGateways)
+                .allMatch(most -> most == 0 || topology.gateways().size() + added <= most);
     }
 
     @Override
