@@ -349,22 +349,24 @@ class RevocationTest {
 
     private static int sendLate(int to, String line, String credentials, String body, Runnable meanwhile)
             throws IOException {
-        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), to)) {
-            String framing =
-                    body.equals(LAST_CHUNK) ? "Transfer-Encoding: chunked" : "Content-Length: " + body.length();
-            String head = line + " HTTP/1.1\r\nHost: localhost\r\n" + credentials + "\r\nExpect: 100-continue\r\n"
-                    + framing + "\r\n\r\n";
-            socket.getOutputStream().write(head.getBytes(UTF_8));
-            BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
-            String first = in.readLine();
-            if (first.contains(" 503 ")) {
-                return 503;
+        while (true) {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), to)) {
+                String framing =
+                        body.equals(LAST_CHUNK) ? "Transfer-Encoding: chunked" : "Content-Length: " + body.length();
+                String head = line + " HTTP/1.1\r\nHost: localhost\r\n" + credentials + "\r\nExpect: 100-continue\r\n"
+                        + framing + "\r\n\r\n";
+                socket.getOutputStream().write(head.getBytes(UTF_8));
+                BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+                String first = in.readLine();
+                if (first.contains(" 503 ")) {
+                    continue; // The head was not let in, so nothing has been tested yet.
+                }
+                assertThat(first).contains(" 100 ");
+                assertThat(in.readLine()).isEmpty();
+                meanwhile.run();
+                socket.getOutputStream().write(body.getBytes(UTF_8));
+                return Integer.parseInt(in.readLine().split(" ", 3)[1]);
             }
-            assertThat(first).contains(" 100 ");
-            assertThat(in.readLine()).isEmpty();
-            meanwhile.run();
-            socket.getOutputStream().write(body.getBytes(UTF_8));
-            return Integer.parseInt(in.readLine().split(" ", 3)[1]);
         }
     }
 
