@@ -90,7 +90,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(StaticFiles.route());
         Gatekeeper gatekeeper = new Gatekeeper(node, standIn, origins);
         routes.add(new CreationRoute(node, gatekeeper, plan).route());
-        routes.add(ReadingsRoute.of(node, gatekeeper::pushGateway));
+        routes.add(ReadingsRoute.of(node, gatekeeper::keyOfPush));
         watches = new WatchRoute(node, shapes, gatekeeper::permitWatch, WatchMetrics.register(node, metrics));
         routes.addAll(watches.routes());
 

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
@@ -79,7 +80,7 @@ final class Gatekeeper implements HttpFront.Guard {
             return ApiKey.OPERATOR;
         }
         if (access == Route.Access.PUSHER) {
-            return pushKey(metadata, secret).name();
+            return pushKey(metadata, secret).caller();
         }
         if (spends
                 && node.isWarmingUp()
@@ -118,11 +119,9 @@ final class Gatekeeper implements HttpFront.Guard {
         return authorization.regionMatches(true, 0, BEARER, 0, BEARER.length());
     }
 
-    /** The gateway that a push which has been let in is limited to. That is empty for the operator. */
-    String pushGateway(HttpHeaders headers) {
-        return bearer(headers) != null
-                ? ""
-                : pushKey(node.topology(), headers.get(API_KEY)).pushGateway();
+    /** The key of a push that has been let in. The operator has none. */
+    Optional<ApiKey> keyOfPush(HttpHeaders headers) {
+        return bearer(headers) != null ? Optional.empty() : Optional.of(pushKey(node.topology(), headers.get(API_KEY)));
     }
 
     /** Lets a request that {@link #check} has let in keep a watch open, if its quota has room for one more. */
@@ -264,7 +263,7 @@ final class Gatekeeper implements HttpFront.Guard {
             throw unauthorized(API_KEY, "that key can only push readings");
         }
         return new Allowance(
-                key.name(),
+                key.caller(),
                 quotas.computeIfAbsent(key.name(), _ -> new Quota(System.nanoTime())),
                 key.queriesPerSecond());
     }

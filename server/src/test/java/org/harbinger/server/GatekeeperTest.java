@@ -30,6 +30,8 @@ import org.harbinger.wire.Problem;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statuses that keys and tokens get from one server of three simulated ones, while it is in trouble. */
 class GatekeeperTest {
@@ -151,6 +153,16 @@ class GatekeeperTest {
 
         assertThatThrownBy(permits.get(0)::requireValid).hasMessageContaining("allows 1 watches");
         permits.get(1).requireValid();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(operator)", "(anonymous)", "(stranger)", "(newcomer)"})
+    void shouldNotTakeAKeyForTheCallerThatItIsNamedAfter(String name) {
+        await(node.admin().putKey(new ApiKey(name, Secrets.hash("namesake"), 1_000, "north")));
+        HttpHeaders headers = new DefaultHttpHeaders().add("X-Api-Key", "namesake");
+
+        assertThat(gatekeeper.check(APP, headers)).isEqualTo("key " + name);
+        assertThat(gatekeeper.check(Route.Access.PUSHER, headers)).isEqualTo("key " + name);
     }
 
     private static IndexNode start(Machine machine) {

@@ -1,5 +1,7 @@
 package org.harbinger.index.calls;
 
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -33,6 +35,7 @@ public final class RequestArrival {
     private final @Nullable Consumer<String> tokenCheck;
     private final Terms terms;
     private @Nullable CompletableFuture<WriteOrder> order;
+    private volatile @Nullable String keyHash;
     private volatile boolean sent;
 
     /**
@@ -54,6 +57,18 @@ public final class RequestArrival {
     /** Runs {@code calls}. Those that it makes on this thread are for this request. */
     public <T> T during(Supplier<T> calls) {
         return ScopedValue.where(CURRENT, this).call(calls::get);
+    }
+
+    /** Notes the hash of the key that the request carries in place of the operator's token, if any. */
+    public RequestArrival byKey(@Nullable String secretHash) {
+        keyHash = secretHash;
+        return this;
+    }
+
+    /** As {@link #requireToken}, and gives the hash of the secret that allows the request. A call that needs none gets none. */
+    public Optional<String> requireSecret(String tokenHash) {
+        requireToken(tokenHash);
+        return tokenCheck == null ? Optional.empty() : Optional.of(Objects.requireNonNullElse(keyHash, tokenHash));
     }
 
     public Terms terms() {

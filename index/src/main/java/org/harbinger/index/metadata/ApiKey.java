@@ -1,5 +1,6 @@
 package org.harbinger.index.metadata;
 
+import java.util.Set;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 
@@ -14,6 +15,14 @@ public record ApiKey(String name, String secretHash, double queriesPerSecond, St
 
     /** Stands for the name of an app that sends the operator's token. */
     public static final String OPERATOR = "(operator)";
+
+    /** The caller of what needs no key and has no quota, and of whatever is refused at the door. */
+    public static final String STRANGER = "(stranger)";
+
+    /** The caller of a connection that has yet to bring a request. */
+    public static final String NEWCOMER = "(newcomer)";
+
+    private static final Set<String> KEYLESS_CALLERS = Set.of(ANONYMOUS, OPERATOR, STRANGER, NEWCOMER);
 
     public ApiKey {
         Names.requireId("name", name);
@@ -30,6 +39,11 @@ public record ApiKey(String name, String secretHash, double queriesPerSecond, St
     /** An app's key. */
     public ApiKey(String name, String secretHash, double queriesPerSecond) {
         this(name, secretHash, queriesPerSecond, "");
+    }
+
+    /** The name under which its requests get their shares and are counted. It is never that of a caller without a key. */
+    public String caller() {
+        return KEYLESS_CALLERS.contains(name) ? "key " + name : name;
     }
 
     public boolean mayPush() {

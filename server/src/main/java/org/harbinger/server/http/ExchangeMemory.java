@@ -59,6 +59,11 @@ final class ExchangeMemory {
                 : Refusal.overloaded();
     }
 
+    /** Charges for a reply that is about to be made, or refuses the request. It never asks for more than an idle server has. */
+    void reserve(long bytes) {
+        require(Math.min(bytes, charge.mostBytes() / 2));
+    }
+
     /** Charges for a reply in place of its request, and gives it, or else a refusal if there is no room for it. */
     Reply hold(Reply reply) {
         long bytes = OWN_BYTES + reply.content().heapBytes();

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.LinkedHashSet;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.runtime.ByteBudget;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class Footprint extends ChannelInboundHandlerAdapter {
     Footprint(Channel channel, ByteBudget budget, Newcomers newcomers) {
         this.channel = channel;
         this.newcomers = newcomers;
-        this.charge = budget.open("(newcomer)", ByteBudget.Share.NEWCOMER);
+        this.charge = budget.open(ApiKey.NEWCOMER, ByteBudget.Share.NEWCOMER);
     }
 
     @Override

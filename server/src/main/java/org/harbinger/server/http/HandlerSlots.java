@@ -6,7 +6,8 @@ import org.harbinger.index.metadata.ApiKey;
 
 /**
  * Bounds the requests that have a thread of their own. The operator's room is apart from everybody else's. Each other caller may
- * have a share of what the rest leave, so the one that has most is refused first. Thread-safe.
+ * have a share of what the rest leave, so the one that has most is refused first. Enough callers use up any pool in that way, so
+ * each has a few requests that need no room in it. Thread-safe.
  */
 final class HandlerSlots {
 
@@ -15,6 +16,12 @@ final class HandlerSlots {
 
     /** For routes that only the operator may use, so that pushes under the token cannot crowd out those. */
     private static final int CONTROL_SLOTS = ALL_SLOTS / 4;
+
+    /** What a caller may have however many others are busy. */
+    private static final int ASSURED_SLOTS = 7;
+
+    /** Once the callers have this many between them, each is assured of only one. */
+    private static final int CROWDED_SLOTS = 4 * ALL_SLOTS;
 
     /** Without the operator. Only the operator makes callers, so it stays small. */
     private final Map<String, Integer> takenByCaller = new HashMap<>();
@@ -25,7 +32,8 @@ final class HandlerSlots {
     /** After true, call {@link #release}. */
     synchronized boolean tryTake(String caller, Route.Access access) {
         int most = access.isOperatorOnly() ? ALL_SLOTS : ALL_SLOTS - CONTROL_SLOTS;
-        if (shared + operators >= most || !(caller.equals(ApiKey.OPERATOR) || isWithinShare(caller))) {
+        boolean hasRoom = Math.min(shared, SHARED_SLOTS) + operators < most;
+        if (!(caller.equals(ApiKey.OPERATOR) ? hasRoom : isAssured(caller) || (hasRoom && isWithinShare(caller)))) {
             return false;
         }
         count(caller, 1);
@@ -34,6 +42,10 @@ final class HandlerSlots {
 
     synchronized void release(String caller) {
         count(caller, -1);
+    }
+
+    private boolean isAssured(String caller) {
+        return takenByCaller.getOrDefault(caller, 0) < (shared < CROWDED_SLOTS ? ASSURED_SLOTS : 1);
     }
 
     private boolean isWithinShare(String caller) {

@@ -33,6 +33,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.search.AppLanes;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Descriptors;
@@ -59,8 +60,7 @@ public final class HttpFront implements AutoCloseable {
     /** An event for a connection's pipeline. */
     static final Object CLOSE_IF_IDLE = new Object();
 
-    /** The caller of what needs no key and has no quota, and of whatever is refused at the door. */
-    static final String STRANGER = "(stranger)";
+    static final String STRANGER = ApiKey.STRANGER;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
     private static final int MAX_CONNECTIONS = 50_000;
@@ -220,7 +220,7 @@ public final class HttpFront implements AutoCloseable {
     }
 
     Request.Caller callerOf(String name, Route.Access access, HttpHeaders headers, ExchangeMemory memory) {
-        return new Request.Caller(name, () -> guard.identify(access, headers), longWork.of(name), memory::require);
+        return new Request.Caller(name, () -> guard.identify(access, headers), longWork.of(name), memory::reserve);
     }
 
     Dispatcher dispatcher() {

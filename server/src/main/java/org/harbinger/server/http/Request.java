@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that has been matched to a {@link Route} and let in. */
 public final class Request {
+    /** A row's object, and the three copies of its JSON that encoding makes. */
+    private static final long LISTED_ROW_BYTES = 1_000;
+
     private static final AsciiString PREFIX = AsciiString.cached("x-forwarded-prefix");
 
     /** It needs no escaping in JSON, and cannot make a link lead to another host. */
@@ -71,6 +74,11 @@ public final class Request {
     /** Charges the caller for what the handler needs to make a large reply, or refuses the request. Any thread. */
     public void hold(long bytes) {
         caller.charge.accept(bytes);
+    }
+
+    /** The same for a list of gateways, keys or the like. */
+    public void holdRows(int rows) {
+        hold(LISTED_ROW_BYTES * rows);
     }
 
     /** Refuses the request if its key has been revoked, or its token replaced, since it was let in. */

@@ -62,6 +62,7 @@ public final class AccessRoutes {
         if (withHashes) {
             CommandVersion.require(request, node.clusterVersion()); // Every release's backup asks for them.
         }
+        request.holdRows(node.topology().keys().size());
         return Map.of("keys", keys().map(key -> view(key, withHashes, null)).toList());
     }
 

@@ -32,10 +32,12 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogRoutes {
     static final int MAX_BODY_BYTES = 8 << 20;
 
+    private final IndexNode node;
     private final Admin admin;
     private final Registry registry;
 
     public CatalogRoutes(IndexNode node) {
+        this.node = node;
         this.admin = node.admin();
         this.registry = node.registry();
     }
@@ -56,7 +58,7 @@ public final class CatalogRoutes {
                         .taking("learnt"),
                 Route.of("PUT /v1/kinds/{kind}/model", OPERATOR, this::putKindModel)
                         .withBodyUpTo(MAX_BODY_BYTES),
-                Route.of("GET /v1/gateways", OPERATOR, _ -> gateways()),
+                Route.of("GET /v1/gateways", OPERATOR, this::gateways),
                 Route.of("POST /v1/gateways", OPERATOR, this::putGateways).withBodyUpTo(MAX_BODY_BYTES),
                 Route.of("GET /v1/gateways/{id}", OPERATOR, this::gateway),
                 Route.of("PUT /v1/gateways/{id}", OPERATOR, this::putGateway),
@@ -119,6 +121,7 @@ public final class CatalogRoutes {
     private Model kindModel(Request request) {
         String kind = kind(request).name();
         boolean takesLearnt = request.parameters().flag("learnt");
+        request.hold(MAX_BODY_BYTES);
         byte[] model = registry.kindModel(kind).join().toByteArray();
         return Model.of(kind, takesLearnt ? model : SavedKindModels.ifTrained(model));
     }
@@ -131,7 +134,8 @@ public final class CatalogRoutes {
 
     private record ListedGateway(@JsonUnwrapped Gateway gateway, boolean silent) {}
 
-    private Map<String, List<ListedGateway>> gateways() {
+    private Map<String, List<ListedGateway>> gateways(Request request) {
+        request.holdRows(node.topology().gateways().size());
         Set<String> silent = Set.copyOf(admin.status().join().silentGateways());
         return Map.of(
                 "gateways",

@@ -53,7 +53,13 @@ public final class OverviewRoute {
     }
 
     public Route route() {
-        return Route.of("GET /v1/overview", Route.Access.APP, _ -> recent().join());
+        return Route.of("GET /v1/overview", Route.Access.APP, request -> {
+            Overview overview = recent().join();
+            request.holdRows(overview.servers().size()
+                    + overview.kinds().size()
+                    + overview.silentGateways().size());
+            return overview;
+        });
     }
 
     private synchronized CompletableFuture<Overview> recent() {

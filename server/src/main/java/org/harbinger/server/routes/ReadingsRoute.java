@@ -5,10 +5,12 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
@@ -18,13 +20,15 @@ import org.harbinger.wire.PushLines;
 public final class ReadingsRoute {
     private ReadingsRoute() {}
 
-    /** {@code gatewayOf} gives the gateway that a request's key is limited to. */
-    public static Route of(IndexNode node, Function<HttpHeaders, String> gatewayOf) {
+    /** {@code keyOf} gives a request's key, unless it is the operator's. */
+    public static Route of(IndexNode node, Function<HttpHeaders, Optional<ApiKey>> keyOf) {
         return Route.of("POST " + PushLines.PATH, Route.Access.PUSHER, request -> {
-                    String gateway = gatewayOf.apply(request.headers());
+                    Optional<ApiKey> key = keyOf.apply(request.headers());
+                    String gateway = key.map(ApiKey::pushGateway).orElse("");
                     // Each try of each batch judges the key again.
                     return new RequestArrival(
                                     node.clock(), 0, _ -> request.requireStillAllowed(), RequestArrival.Terms.NONE)
+                            .byKey(key.map(ApiKey::secretHash).orElse(null))
                             .during(() -> push(node, request, gateway))
                             .with(HttpHeaderNames.DATE, agreedDate(node));
                 })

@@ -83,7 +83,9 @@ public final class UsageRoute {
     private UsageRoute() {}
 
     public static Route of(IndexNode node) {
-        return Route.of("GET /v1/usage", Route.Access.OPERATOR, _ -> {
+        return Route.of("GET /v1/usage", Route.Access.OPERATOR, request -> {
+            request.holdRows(
+                    node.topology().gateways().size() + node.topology().keys().size());
             Usage usage = node.usage().everywhere().join();
             return new Report(
                     usage.isComplete(),

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /**
@@ -86,15 +88,7 @@ class LargestInputsTest {
     /** These take many times their size once they are parsed. */
     @Test
     void everyRouteTakesItsLargestBodyFullOfSmallThings() throws IOException {
-        List<String> routes = new ArrayList<>();
-        new YAMLMapper()
-                .readTree(server.write("GET", "/openapi.yaml", ""))
-                .path("paths")
-                .forEachEntry((path, methods) -> methods.forEachEntry((method, operation) -> {
-                    if (operation.has("requestBody")) {
-                        routes.add(method.toUpperCase(Locale.ROOT) + " " + path.replaceAll("\\{\\w+}", "bike-dock"));
-                    }
-                }));
+        List<String> routes = routes((_, operation) -> operation.has("requestBody"));
         assertThat(routes).contains("POST /v1/search", "POST /v1/readings", "POST /v1/gateways");
 
         for (String route : routes) {
@@ -165,7 +159,7 @@ class LargestInputsTest {
     }
 
     @Test
-    void theMostGateways() {
+    void theMostGatewaysAndEveryReadBesideThem() {
         IntFunction<String> gateway = n -> "{'id':'" + longestId(n) + "'}";
 
         assertThat(statusOf("POST", "/v1/gateways", operator, joined(450_000, "\n", n -> "{'id':'g" + n + "'}")))
@@ -175,6 +169,32 @@ class LargestInputsTest {
         assertThat(statusOf("POST", "/v1/gateways", operator, gateway.apply(Admin.MAX_GATEWAYS)))
                 .isEqualTo(400);
         assertThat(statusOf("POST", "/v1/gateways", operator, gateway.apply(0))).isEqualTo(200);
+
+        List<String> reads = routes((method, _) -> method.equals("get"));
+        assertThat(reads).contains("GET /v1/gateways", "GET /v1/usage", "GET /v1/status", "GET /v1/overview");
+        for (String read : reads) {
+            assertThat(atOnce(400, "GET", read.substring("GET ".length()), operator, ""))
+                    .as(read)
+                    .isSubsetOf(200, 400, 404, 429, 503, RESET);
+            assertThat(server.process.isAlive()).as("alive after %s", read).isTrue();
+        }
+        for (String listing : List.of("/v1/gateways", "/v1/usage", "/v1/status", "/v1/overview")) {
+            assertThat(statusOf("GET", listing, operator, "")).as(listing).isEqualTo(200);
+        }
+    }
+
+    /** Each is like {@code GET /v1/kinds/bike-dock}. */
+    private static List<String> routes(BiPredicate<String, JsonNode> byMethodAndOperation) {
+        List<String> routes = new ArrayList<>();
+        new YAMLMapper()
+                .readTree(server.write("GET", "/openapi.yaml", ""))
+                .path("paths")
+                .forEachEntry((path, methods) -> methods.forEachEntry((method, operation) -> {
+                    if (byMethodAndOperation.test(method, operation)) {
+                        routes.add(method.toUpperCase(Locale.ROOT) + " " + path.replaceAll("\\{\\w+}", "bike-dock"));
+                    }
+                }));
+        return routes;
     }
 
     private static void assertAnsweredAloneAndSafeInACrowd(

@@ -1,0 +1,37 @@
+package org.harbinger.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.harbinger.index.metadata.ApiKey;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Tag("fast")
+class HandlerSlotsTest {
+    private final HandlerSlots slots = new HandlerSlots();
+
+    @ParameterizedTest
+    @CsvSource({"100, 7", "400, 7", "5000, 1"})
+    void noNumberOfBusySourcesShutsOutAQuietCallerOrTakesTheOperatorsRoom(int sources, int leftForEach) {
+        int taken = 0;
+        for (int source = 0; source < sources; source++) {
+            taken += takeAll("source " + source, Route.Access.PUSHER);
+        }
+
+        assertThat(taken).isLessThanOrEqualTo(4_096 + sources);
+        assertThat(takeAll("quiet", Route.Access.APP)).isEqualTo(leftForEach);
+        assertThat(takeAll(HttpFront.STRANGER, Route.Access.ANYONE)).isEqualTo(leftForEach);
+        assertThat(takeAll(ApiKey.OPERATOR, Route.Access.PUSHER)).isEqualTo(256);
+        assertThat(takeAll(ApiKey.OPERATOR, Route.Access.OPERATOR)).isEqualTo(256);
+        assertThat(takeAll("late", Route.Access.APP)).isEqualTo(leftForEach);
+    }
+
+    private int takeAll(String caller, Route.Access access) {
+        int taken = 0;
+        while (slots.tryTake(caller, access)) {
+            taken++;
+        }
+        return taken;
+    }
+}
