@@ -1,4 +1,4 @@
-# A queued push is saved after its key is revoked (open)
+# A queued push is saved after its key is revoked
 
 **Found by** an independent check of limits, which suspected it. The simulation confirms it.
 
@@ -6,6 +6,18 @@
 
 **Cause.** `PushWriter.tryAll` [judges the key before each try](revoked-key-late-body.md). The push then waits in `PushQueues`, which sends it later without knowing whose it is. By the code, a replaced token has the same gap.
 
-**Not fixed.** No fix was tried. Judging each push as it leaves the queue would cover this case. An entry that has already been sent would need a fence in the shard.
+**Fix.** A push is now judged at each place after which it can wait.
 
-**Test.** `QueuedPushOfRevokedKeyTest` is expected to fail: the reading is the revoked key's 9, not the earlier 3. The simulation has no HTTP front, so the test supplies the request's check of its key.
+1. `PushQueues` judges its request as it leaves the queue.
+2. The entry names each push's secret by its hash. The shard's leader drops those that have ended as it logs the entry (`PushSenders`). That covers a pause of the sender, and its retries at a new leader.
+3. A token's replacement is acknowledged only once every shard has applied an empty entry, and so all that it had logged before.
+
+A dropped push becomes one for no sensor, which every release applies alike. So nothing new is stored, and no cluster version is needed.
+A fence of a metadata version in each shard would have been simpler. But it would refuse valid keys' pushes from any server that is cut off from the metadata.
+
+**What remains, and why.** A push that was logged before its key's revocation can commit after it. No replica can take it back, since another may already have applied it.
+The revocation could wait for the shard, as the token's replacement does, but that would only delay the reply and save the push all the same.
+
+**Tests.** `QueuedPushOfRevokedKeyTest` for the first step, and `PushOnItsWayTest` for the others. The latter also saves a held push when another key of its gateway is revoked.
+
+**Cost.** The leader parses each entry of pushes once more. While any shard has no majority, `replace-token` ends with an error, although the new token works.

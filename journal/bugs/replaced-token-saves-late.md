@@ -9,7 +9,7 @@
 **Fix.** The token is still replaced at once, so a lost partition cannot keep a leaked token alive. But the request succeeds only when every fence stands, and otherwise gets a 503 that says what is left. The command then repeats it with the new token.
 Retrying the fence in the background would not do: the old writes are ahead of it in the log.
 
-Pushes pass no fence. They are now judged before each try, but one that is already queued for a stalled shard can still be saved.
+Pushes pass no fence. They are [judged as they are logged](queued-push-outlives-key.md).
 
 **Test.** `ReplacedTokenTest`. One case of `RecoveryTokenTest` expected success while the directory had no majority, and now expects the 503.
 

@@ -2,41 +2,51 @@ package org.harbinger.index.directory;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.metadata.MetadataCache;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
+import org.harbinger.index.shard.wire.PushSender;
 import org.harbinger.runtime.Clock;
 
 /**
  * Takes pushes to their shards by group commit: a shard has one entry of this server's under way, and all that comes meanwhile shares
  * the next. So a shard that is slow holds up no other. What waits here belongs to open requests, which bounds it. Thread-safe.
+ *
+ * <p>A request's key is judged again as its pushes leave, and the entry names it for the shard's leader to judge too.
  */
 final class PushQueues {
     /** About 15 kB, which a replica still looks through to keep its lease for the places that they do not touch. */
     static final int ENTRY_PUSHES = 400;
 
-    private record Waiting(List<Push> pushes, CompletableFuture<List<PushFate>> fates) {}
+    private record Waiting(List<Push> pushes, List<RequestArrival> requests, CompletableFuture<List<PushFate>> fates) {}
 
     private final ShardCalls shards;
+    private final MetadataCache metadata;
     private final Clock clock;
     /** By group. One that is here has an entry under way. */
     private final Map<Long, Deque<Waiting>> queues = new HashMap<>();
 
-    PushQueues(ShardCalls shards, Clock clock) {
+    PushQueues(ShardCalls shards, MetadataCache metadata, Clock clock) {
+        this.metadata = metadata;
         this.shards = shards;
         this.clock = clock;
     }
 
-    /** Commits up to {@link #ENTRY_PUSHES}, and gives the fate of each. Tries once. */
-    CompletableFuture<List<PushFate>> submit(long group, List<Push> pushes) {
-        Waiting waiting = new Waiting(pushes, new CompletableFuture<>());
+    /** Commits up to {@link #ENTRY_PUSHES}, and gives the fate of each. Tries once. {@code requests} has the request of each push. */
+    CompletableFuture<List<PushFate>> submit(long group, List<Push> pushes, List<RequestArrival> requests) {
+        Waiting waiting = new Waiting(pushes, requests, new CompletableFuture<>());
         boolean idle;
         synchronized (this) {
             idle = !queues.containsKey(group);
@@ -53,9 +63,7 @@ final class PushQueues {
         if (batch.isEmpty()) {
             return;
         }
-        Observe.Builder observe = Observe.newBuilder().setAtMs(clock.wallMillis());
-        batch.forEach(waiting -> observe.addAllPushes(waiting.pushes));
-        var _ = Futures.attempt(() -> shards.submit(group, Command.newBuilder().setObserve(observe)))
+        var _ = Futures.attempt(() -> shards.submit(group, Command.newBuilder().setObserve(entryOf(batch))))
                 .whenComplete((applied, failure) -> {
                     if (failure != null) {
                         // Those behind it would each wait as long to find out the same.
@@ -71,6 +79,30 @@ final class PushQueues {
                         from = to;
                     }
                 });
+    }
+
+    /** A push that is no longer allowed becomes one for no sensor. Its request then tries again, and gets its refusal. */
+    private Observe.Builder entryOf(List<Waiting> batch) {
+        Topology topology = metadata.topology();
+        Observe.Builder observe = Observe.newBuilder().setAtMs(clock.wallMillis());
+        List<Push> pushes =
+                batch.stream().flatMap(waiting -> waiting.pushes.stream()).toList();
+        List<RequestArrival> requests =
+                batch.stream().flatMap(waiting -> waiting.requests.stream()).toList();
+        for (int from = 0, to = 0; from < pushes.size(); from = to) {
+            while (to < pushes.size() && requests.get(to).equals(requests.get(from))) {
+                to++;
+            }
+            PushSender.Builder sender = PushSender.newBuilder().setPushes(to - from);
+            try {
+                requests.get(from).requireSecret(topology.operatorTokenHash()).ifPresent(sender::setSecretHash);
+                observe.addAllPushes(pushes.subList(from, to));
+            } catch (Refusal _) {
+                observe.addAllPushes(Collections.nCopies(to - from, Push.getDefaultInstance()));
+            }
+            observe.addSenders(sender);
+        }
+        return observe.setJudgedByVersion(topology.version());
     }
 
     /** The group is idle again if this gives nothing, or is asked for everything. */

@@ -66,9 +66,15 @@ final class PushWriter {
     private record Offer(Push push, boolean isBoolean) {}
 
     /** One try at a push. It has no verdict if it is to be tried again. */
-    private record Pending(Push push, boolean isBoolean, CompletableFuture<Optional<Verdict>> verdict) {}
+    private record Pending(
+            Push push, boolean isBoolean, RequestArrival request, CompletableFuture<Optional<Verdict>> verdict) {}
 
-    private record Addressed(Push push, boolean isBoolean, Row row, CompletableFuture<Optional<Verdict>> verdict) {}
+    private record Addressed(
+            Push push,
+            boolean isBoolean,
+            RequestArrival request,
+            Row row,
+            CompletableFuture<Optional<Verdict>> verdict) {}
 
     private final Host host;
     private final AtomicInteger openRequests = new AtomicInteger();
@@ -99,7 +105,7 @@ final class PushWriter {
         this.shards = shards;
         this.handover = handover;
         this.metadata = metadata;
-        this.queues = new PushQueues(shards, clock);
+        this.queues = new PushQueues(shards, metadata, clock);
     }
 
     /** As {@link Registry#push}. */
@@ -152,7 +158,7 @@ final class PushWriter {
         arrival.requireToken(metadata.topology().operatorTokenHash());
         new ClosedRows(metadata.topology()).requireOpen(List.of());
         List<Pending> pending = pushes.stream()
-                .map(offer -> new Pending(offer.push, offer.isBoolean, new CompletableFuture<>()))
+                .map(offer -> new Pending(offer.push, offer.isBoolean, arrival, new CompletableFuture<>()))
                 .toList();
         if (!pending.isEmpty()) {
             arrival.noteSent();
@@ -211,7 +217,11 @@ final class PushWriter {
                     }
                     return IntStream.range(0, rows.size())
                             .mapToObj(i -> new Addressed(
-                                    pushes.get(i).push, pushes.get(i).isBoolean, rows.get(i), pushes.get(i).verdict))
+                                    pushes.get(i).push,
+                                    pushes.get(i).isBoolean,
+                                    pushes.get(i).request,
+                                    rows.get(i),
+                                    pushes.get(i).verdict))
                             .toList();
                 });
     }
@@ -297,7 +307,8 @@ final class PushWriter {
     private CompletableFuture<List<Optional<Verdict>>> send(long group, List<Addressed> batch, Topology topology) {
         return queues.submit(
                         group,
-                        batch.stream().map(one -> asSentBy(topology, one.push)).toList())
+                        batch.stream().map(one -> asSentBy(topology, one.push)).toList(),
+                        batch.stream().map(Addressed::request).toList())
                 .thenApply(fates -> IntStream.range(0, batch.size())
                         .mapToObj(i -> verdictOf(fates.get(i), batch.get(i), topology))
                         .toList())

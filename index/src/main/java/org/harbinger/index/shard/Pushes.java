@@ -58,7 +58,7 @@ final class Pushes {
     private static final long LATE_MILLIS = 1_000;
 
     /** How an entry of pushes begins, so that no other command need be parsed. */
-    private static final ByteString OBSERVE_TAG = observeTag();
+    static final ByteString OBSERVE_TAG = observeTag();
 
     /** What a value is good for. Each includes those before it. */
     enum Use {

@@ -17,7 +17,6 @@ import org.harbinger.index.metadata.ApiKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's disks stall. A key's push of 9 queues behind another's push of 3, and then the key is revoked. */
 @Tag("fast")
@@ -58,9 +57,6 @@ class QueuedPushOfRevokedKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a key is judged before the queue, not after it: journal/bugs/queued-push-outlives-key.md",
-            withExceptions = AssertionError.class)
     void shouldNotBeSaved() {
         assertThat(cluster.await(cluster.registry().get(DOCK.id())).reading().value())
                 .isEqualTo(3);
