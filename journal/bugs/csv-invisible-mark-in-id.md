@@ -1,15 +1,16 @@
-# An invisible mark at the edge of an id becomes part of the id, so the import silently makes a second sensor (open)
+# An invisible mark at the edge of an id made a second sensor
 
-An independent check found it on real processes, and `lab/bugs/inputs/csv-invisible-mark-in-id.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/inputs/csv-invisible-mark-in-id.py`.
 
-**Page:** docs/sensors/import.md: "To update the sensors, import the changed file." docs/reference/import-formats.md allows byte-order marks and joined files. A no-break space at the edge of a cell, and a byte-order mark before a second header, are dropped.
+**How it showed.** A file was joined from two parts, each with a byte-order mark. The import exited with 0, left d2 unchanged, and made a twin whose id began with the mark.
 
-**Steps:** Docks d1 and d2 are registered. A file joined from two parts, each saved with a byte-order mark and only the first with a header, gives d2 a new capacity.
+**Cause.** The mark was dropped only from headers.
 
-**Expected:** d2 is updated, or the row is refused.
+**Fix.** The rule for rows that are commented out now covers these marks too, in every format (`MarkedIds`). The row is refused, with the cause named, unless the id is registered as written or given to `--allow-id`.
+An export is believed unless the registry has the unmarked sensor at that place.
 
-**Got:** Exit code 0 and "1 created". d2 is unchanged, and a twin with the id U+FEFF d2 stands beside it.
+Dropping the marks was the other choice. But an id may truly have one, as the twins of earlier imports do. Their exports would then not come back unchanged, and their next import would make a twin the other way round.
 
-**Cause:** CellText.isSpace knows neither U+FEFF nor U+200B. CsvRows drops U+FEFF only from headers, although JsonRows drops it from every line.
+**Cost.** Such a row must be mended in the file.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Test.** `MarkedIdsTest`.

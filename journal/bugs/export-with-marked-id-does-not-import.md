@@ -1,11 +1,11 @@
-# One valid id, "//" and a no-break space, makes a whole export, in any format, fail to import (open)
+# One id, "//" and a no-break space, made a whole export fail to import
 
-An independent check found it on real processes, and `lab/bugs/operating/export_with_marked_id_does_not_import.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/operating/export_with_marked_id_does_not_import.py`.
 
-**Promise:** P46 (every format imports back unchanged).
+**How it showed.** The import exited with 1, "ids must not be empty", and named no line.
 
-**Steps:** register "d1" and that id (with --control, "//a"). Export, and import the file. Got: exit 1, "ids must not be empty", with no line named, even with --allow-replace.
+**Cause.** The check for rows that were commented out took the mark off and looked up the rest, which was empty.
 
-**Cause:** CommentedIds.note strips the mark and looks up the rest, which is empty here. The look-up's refusal ends the import.
+**Fix.** An id that is nothing but a mark has no twin to look up. The tests' registry now refuses a bad id in a look-up, as a server does.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Test.** `MarkedIdsTest.anExportOfMarkedIdsImportsBack`.

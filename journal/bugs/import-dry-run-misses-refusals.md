@@ -1,13 +1,14 @@
-# `import --dry-run` of a large file exits with 0, and the import then refuses the rows whose devices have no room (open)
+# The dry run of a large import missed devices that had no room
 
-An independent check found it on real processes, and `lab/bugs/operating/import_dry_run_misses_refusals.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/operating/import_dry_run_misses_refusals.py`.
 
-**Promise:** P45 and P124 (docs/sensors/import.md: a dry run checks a file before it is imported).
+**How it showed.** Sensors at both ends of a file of 12,000 shared devices. The dry run exited with 0, and the import then refused 50 rows.
 
-**Steps:** 1. A file has 12,000 sensors. Its first 50 and its last 50 share devices in pairs, each with 20 reads an hour. 2. Import it with --dry-run, and then without.
+**Cause.** A server adds up a dry run's shares within one request, and the import sends several.
 
-**Expected:** the same exit code. Got: 0, and then 3 with 50 rows refused.
+**Fix.** A dry run sends all rows of a device in one request (`DeviceRows`). The first pass counts them, and looks up the device of a row that sets only a budget.
+Keeping a dry run's state on a server would tie the import to that server. Adding the shares up in the command would repeat the server's rules, and miss shares that are still held.
 
-**Cause:** DryShares lasts for one request, and SensorImport sends a file in several.
+**Cost.** A dry run keeps a row in memory until its device's last row has come. If a proxy refuses a request as too large, the halves are still judged apart.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Test.** `DryRunOfDevicesTest`.

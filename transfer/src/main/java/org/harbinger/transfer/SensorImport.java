@@ -84,6 +84,7 @@ public final class SensorImport {
     private final DoubleSummaryStatistics lats = new DoubleSummaryStatistics();
     private final DoubleSummaryStatistics lons = new DoubleSummaryStatistics();
     private final ExtraColumns extras;
+    private final DeviceRows<Placed> devices;
     private final Arrivals arrivals = new Arrivals();
     private final Hemispheres sides;
     private final SwappedCoordinateCheck crowd = new SwappedCoordinateCheck();
@@ -98,23 +99,21 @@ public final class SensorImport {
         this.report = report;
         this.progress = progress;
         this.sides = new Hemispheres(options.positive());
+        this.devices = new DeviceRows<>(registry);
         this.extras = new ExtraColumns(options.attributes());
     }
 
     public void run(Source source) throws IOException {
-        CommentedIds commented = new CommentedIds(options.allowedIds(), source.idPrefix());
-        Source.Contents contents = survey(source, commented);
+        MarkedIds marked = new MarkedIds(options.allowedIds(), source.idPrefix());
+        Source.Contents contents = survey(source, marked);
         contents.describe(report);
         if (!options.dryRun()) {
             arrivals.announce(registry);
         }
         try (Pipeline pipeline = new Pipeline()) {
-            source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
-                take(row, source.idPrefix(), commented);
-                if (batch.size() == Operator.BATCH_ROWS) {
-                    send(pipeline);
-                }
-            });
+            source.read(
+                    Drafts.REQUIRED, Drafts.OPTIONAL, row -> enqueue(take(row, source.idPrefix(), marked), pipeline));
+            devices.rest().forEach(together -> enqueue(together, pipeline));
             if (!batch.isEmpty()) {
                 send(pipeline);
             }
@@ -141,7 +140,7 @@ public final class SensorImport {
         }
     }
 
-    private Source.Contents survey(Source source, CommentedIds commented) throws IOException {
+    private Source.Contents survey(Source source, MarkedIds marked) throws IOException {
         IntSet hashes = new IntOpenHashSet();
         List<SensorDraft> sample = new ArrayList<>();
         Source.Contents contents = source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
@@ -149,7 +148,10 @@ public final class SensorImport {
             try {
                 SensorDraft draft = Drafts.of(row, sides, null, options);
                 arrivals.add(draft.kind(), draft.lat(), draft.lon());
-                commented.note(row, draft);
+                marked.note(row, draft);
+                if (options.dryRun()) {
+                    devices.note(draft);
+                }
                 crowd.add(draft.lat(), draft.lon());
                 if (sample.size() < Operator.BATCH_ROWS) {
                     sample.add(draft);
@@ -162,7 +164,8 @@ public final class SensorImport {
             }
         });
         sides.requireSettled(contents.prose());
-        commented.settle(registry);
+        marked.settle(registry);
+        devices.settle();
         if (!options.allowReplace()) {
             IdCollisionCheck.requireFew(
                     sample.stream().map(this::asItWillBeSent).toList(), registry);
@@ -176,25 +179,26 @@ public final class SensorImport {
         return exchanged ? Drafts.mirrored(draft) : draft;
     }
 
-    private void take(Row row, String idPrefix, CommentedIds commented) {
+    /** Gives the rows that are now to be sent. */
+    private List<Placed> take(Row row, String idPrefix, MarkedIds marked) {
         Placed placed;
         try {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
             Drafts.requireId(row, idPrefix, options.allowedIds());
-            commented.requireUncommented(placed.draft);
+            marked.requireTrueId(placed.draft);
             if (row.open() && !options.allowReplace()) {
                 registry.find(List.of(placed.draft.id())).values().forEach(sensor -> Drafts.requireUncut(row, sensor));
             }
         } catch (Refusal why) {
             report.refuse(row, why);
-            return;
+            return List.of();
         }
         String id = placed.draft.id();
         Placed first = repeatedHashes.contains(id.hashCode()) ? firstOfId.putIfAbsent(id, placed) : null;
         if (first == null) {
-            batch.add(placed);
             lats.accept(placed.draft.lat());
             lons.accept(placed.draft.lon());
+            return options.dryRun() ? devices.add(placed.draft, placed) : List.of(placed);
         } else if (first.draft.equals(placed.draft)) {
             copies++;
         } else {
@@ -204,6 +208,14 @@ public final class SensorImport {
                     "id is shared with an earlier row that differs",
                     "conflicts with line " + first.line);
         }
+        return List.of();
+    }
+
+    private void enqueue(List<Placed> together, Pipeline pipeline) {
+        if (batch.size() + together.size() > Operator.BATCH_ROWS) {
+            send(pipeline);
+        }
+        batch.addAll(together);
     }
 
     /** An export holds places that a cluster had accepted, so it needs no option to import back. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Kind;
+import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -26,6 +27,7 @@ final class MemoryRegistry implements ClusterRegistry {
     final Map<String, byte[]> models = new LinkedHashMap<>();
     final Map<String, Expected> expected = new TreeMap<>();
     final List<PushedReading> pushed = new ArrayList<>();
+    final List<List<String>> batches = new ArrayList<>();
     int writesLeft = Integer.MAX_VALUE;
 
     @Override
@@ -36,6 +38,7 @@ final class MemoryRegistry implements ClusterRegistry {
 
     @Override
     public synchronized Map<String, Sensor> find(List<String> ids) {
+        ids.forEach(id -> Names.requireId("ids", id));
         return ids.stream().filter(sensors::containsKey).collect(Collectors.toMap(id -> id, sensors::get));
     }
 
@@ -50,6 +53,7 @@ final class MemoryRegistry implements ClusterRegistry {
         if (writesLeft-- <= 0) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "no leader");
         }
+        batches.add(batch.stream().map(SensorWrite::id).toList());
         List<BulkReport.RefusedLine> refused = new ArrayList<>();
         int created = 0;
         int unchanged = 0;
