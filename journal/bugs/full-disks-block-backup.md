@@ -1,11 +1,17 @@
-# Once most disks are full, no backup can be taken, though searches are still complete (open)
+# Once most disks were full, no backup could be taken
 
-An independent check found it on real processes, and `lab/bugs/recovery/full_disks_block_backup.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/recovery/full_disks_block_backup.py`.
 
-**Promises:** P63 and P67. journal/what-a-backup-covers.md says "A backup must work when disks are full", and runbooks/disk-full.md that "servers of one size tend to fill together". No page of the manual promises it in so many words.
+**How it showed.** Two of three disks filled. Searches stayed complete, but `backup` and `export` exited with 1 after 38 s: "group 1 cannot go on".
 
-**Steps:** two of three disks fill (a limit on the size of files stands for that), and one write is refused. Run `backup`. Expected: a backup, as on a lone server with a full disk, and as with --control, which fills one disk. Got: exit 1 after 38 s, "group 1 cannot go on; the disk is full or failing". `export` does the same.
+**Cause.** A leader whose disk fills hands over. The others find that their disks are full only when they try to store a vote, so the group is left with no leader.
+Searches then use quorum reads, but reads of the metadata, the directory and registered sensors needed a leader.
 
-**Cause:** Wholeness.require needs MetadataCache.refresh, which fails once the map's leader has given up its lead. How often: 4 of 4 runs with two or three full disks, one of them on file systems that were really full.
+**Fix.** A replica that cannot store answers those reads by a quorum read, if it has applied its whole log. The leader that handed over has, since it hands over only then. One with an entry that cannot commit keeps its lead, and confirms reads as usual.
 
-**What was tried.** No fix yet. The script is expected to fail.
+Keeping the lead unless most disks are sound was the other choice. It cannot work, since a disk does not know that it is full until it is written to.
+Letting every replica answer so would change what each caller sees during an ordinary election, for no gain here.
+
+**Limit.** The backup waits 10 s for a mark that cannot be saved, and has none. There is still no answer if a successor won its votes just before the disks filled, and cannot commit its first entry.
+
+**Test.** `BackupOfFullDisksTest`.

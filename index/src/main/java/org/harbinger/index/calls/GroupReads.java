@@ -91,7 +91,7 @@ public final class GroupReads<R extends MessageLite> {
             return CompletableFuture.failedFuture(
                     RetryDeadline.notYet(rpc.self() + " has no replica of group " + read.getGroup()));
         }
-        return group.confirmRead()
+        return group.confirmState()
                 .thenApplyAsync(confirmed -> answer.apply(group.machine(), read.getRequest()), group.loop());
     }
 }
