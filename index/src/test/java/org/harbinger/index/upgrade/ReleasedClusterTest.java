@@ -2,6 +2,7 @@ package org.harbinger.index.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.nio.file.FileSystem;
@@ -38,9 +39,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * release with {@code make-sample}.
  */
 @ParameterizedClass
-@CsvSource({"47b4fe5, 21400, false", "aa481e6, 21400, false", "a22198db, 19400, true"})
+@CsvSource({"47b4fe5, 21400, false", "aa481e6, 21400, false", "a22198db, 19400, true", "6146ec24, 21400, true"})
 class ReleasedClusterTest {
-    private static final long AFTER_THE_SAMPLES_MILLIS = 1_799_500_000_000L;
+    private static final long AFTER_THE_SAMPLES_MILLIS = 1_799_510_000_000L;
 
     @Parameter(0)
     String release;
@@ -74,6 +75,7 @@ class ReleasedClusterTest {
 
     @Test
     void shouldTakeNothingOfPushesUntilTheUpgradeIsFinalized() throws IOException {
+        assumeFalse(release.equals("6146ec24"), "0.3.0 has pushes");
         List<Site.Box> boxes = unpack();
         boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
         site.runSeconds(20);
