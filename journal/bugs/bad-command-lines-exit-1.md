@@ -8,4 +8,7 @@
 
 **Fix.** Such checks throw `BadUsage`, in every command.
 
-**Test.** `ExitCodesTest`.
+A second check found more: a value that could not be parsed, such as an address, a radius or a URL, was refused by a class that knows nothing of command lines.
+Commands now read such values inside `BadUsage.unlessUnderstood`. What a server refuses still exits with 1, since that can depend on the cluster's state.
+
+**Tests.** `ExitCodesTest` and `MainTest`.

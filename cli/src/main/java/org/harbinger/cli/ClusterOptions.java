@@ -48,7 +48,7 @@ final class ClusterOptions {
 
     /** A client that sends {@code HARBINGER_API_KEY}, if that is set. */
     HarbingerClient connect() {
-        return HarbingerClient.to(urls)
+        return BadUsage.unlessUnderstood(() -> HarbingerClient.to(urls))
                 .threads(Pages.PARTS)
                 .trust(trusted)
                 .apiKey(System.getenv("HARBINGER_API_KEY"))

@@ -114,8 +114,10 @@ final class GatewayCommand implements Callable<Integer> {
     }
 
     private void followBroker(MqttOptions mqtt, Uploader uploader) throws IOException, InterruptedException {
-        Broker broker = mqtt.broker(sourceTrusted);
-        try (MqttBridge bridge = new MqttBridge(mqtt.reader(quantitiesOfDevice()), uploader, RealHost.CLOCK)) {
+        Broker broker = BadUsage.unlessUnderstood(() -> mqtt.broker(sourceTrusted));
+        Function<String, List<Quantity>> quantities = quantitiesOfDevice();
+        try (MqttBridge bridge =
+                new MqttBridge(BadUsage.unlessUnderstood(() -> mqtt.reader(quantities)), uploader, RealHost.CLOCK)) {
             uploader.awaitCluster();
             bridge.connect(
                     broker,
@@ -163,7 +165,7 @@ final class GatewayCommand implements Callable<Integer> {
 
     private void readDevices(HarbingerClient client) throws IOException, InterruptedException {
         if (id == null || devices == null) {
-            throw new IllegalArgumentException("give an ID and --devices, or --mqtt, or --gbfs");
+            throw new BadUsage("give an ID and --devices, or --mqtt, or --gbfs");
         }
         Source source = reading.source(devices);
         WatchedFile<Map<String, Device>> list = new WatchedFile<>(devices, () -> replies.read(source));

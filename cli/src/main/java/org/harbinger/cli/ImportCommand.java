@@ -217,11 +217,17 @@ final class ImportCommand implements Callable<Integer> {
         Source source = reading.source(file);
         try (ProgressBar bar = new ProgressBar()) {
             if (history) {
-                Times times = new Times(timeFormat, zone, System.currentTimeMillis());
+                Times times = BadUsage.unlessUnderstood(() -> new Times(timeFormat, zone, System.currentTimeMillis()));
                 new HistoryImport(
                                 registry,
                                 new HistoryImport.Options(
-                                        kind, times, new Units(conversions), decimalMark, rows, retrain, dryRun),
+                                        kind,
+                                        times,
+                                        BadUsage.unlessUnderstood(() -> new Units(conversions)),
+                                        decimalMark,
+                                        rows,
+                                        retrain,
+                                        dryRun),
                                 report,
                                 bar)
                         .run(source);

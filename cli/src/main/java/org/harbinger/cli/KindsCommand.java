@@ -62,8 +62,8 @@ final class KindsCommand implements Runnable {
                             description = "Values that are no reading. By default, the usual ones such as 9999.")
                     @Nullable
                     List<Double> faultCodes) {
-        Kind kind = new Kind(
-                name, unit, WireNames.parse(Family.class, "--family", family), min, max, maxAgeSeconds, faultCodes);
+        Kind kind = BadUsage.unlessUnderstood(() -> new Kind(
+                name, unit, WireNames.parse(Family.class, "--family", family), min, max, maxAgeSeconds, faultCodes));
         cluster.asOperator(operator -> operator.putKind(kind).join());
         System.out.println("Saved " + name + ".");
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.harbinger.api.PushedReading;
 import org.harbinger.client.HarbingerClient;
@@ -69,7 +70,8 @@ final class PushCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        PushedReading single = single();
+        PushedReading single =
+                BadUsage.unlessUnderstood(() -> Optional.ofNullable(single())).orElse(null);
         try (HarbingerClient client = cluster.connect()) {
             Pusher pusher = ClusterOptions.pusher(client);
             if (single != null) {

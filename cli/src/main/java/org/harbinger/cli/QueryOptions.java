@@ -105,10 +105,11 @@ final class QueryOptions {
         Parameters parameters = new Url(SearchUrl.PATH, given.toString()).parameters();
         if (geoJson == null) {
             BadUsage.unless(bufferMeters == 0, "--buffer-m", "works only with --intersects");
-            return SearchUrl.parse(parameters);
+            return BadUsage.unlessUnderstood(() -> SearchUrl.parse(parameters));
         }
         try (InputStream file = Files.newInputStream(geoJson)) {
-            return SearchUrl.parse(parameters, SearchBody.parseGeoJson(file, bufferMeters));
+            var shape = SearchBody.parseGeoJson(file, bufferMeters);
+            return BadUsage.unlessUnderstood(() -> SearchUrl.parse(parameters, shape));
         }
     }
 

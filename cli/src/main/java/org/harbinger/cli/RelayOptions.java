@@ -44,7 +44,7 @@ final class RelayOptions {
         BadUsage.unless(timeoutMillis >= 1 && timeoutMillis <= 9000, "--timeout-ms", "must be from 1 to 9000");
         BadUsage.unless(
                 coapPort == null || (coapPort >= 0 && coapPort <= 65_535), "--coap-port", "needs a port up to 65535");
-        HostPort own = HostPort.parse(address);
+        HostPort own = BadUsage.unlessUnderstood(() -> HostPort.parse(address));
         HostPort coap =
                 new HostPort(Objects.toString(coapHost, own.host()), Objects.requireNonNullElse(coapPort, own.port()));
         InetSocketAddress resolved = coap.resolve();

@@ -61,7 +61,7 @@ final class ReplyOptions {
 
     /** For devices that are in no list. */
     ReplyFormat format() {
-        return formatOf(declared());
+        return BadUsage.unlessUnderstood(() -> formatOf(declared()));
     }
 
     private DeviceList.Declared declared() {

@@ -99,7 +99,7 @@ final class SensorsCommand {
                             description = "Sets one; an empty value removes it.")
                     @Nullable
                     Map<String, String> attributes) {
-        SensorDraft sensor = new SensorDraft(
+        SensorDraft sensor = BadUsage.unlessUnderstood(() -> new SensorDraft(
                         id,
                         kind,
                         gateway == null ? "" : gateway,
@@ -115,7 +115,7 @@ final class SensorsCommand {
                         attributes,
                         null,
                         device)
-                .checked();
+                .checked());
         report(cluster.call("PUT", pathOf(id), sensor));
     }
 

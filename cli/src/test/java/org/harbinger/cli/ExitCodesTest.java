@@ -21,6 +21,15 @@ class ExitCodesTest {
                 "restore b.jsonl.gz --abandon",
                 "search",
                 "keys put k",
+                "keys restore b.jsonl.gz app --all",
+                "gateway",
+                "gateway --mqtt ftp://127.0.0.1:1",
+                "push --id d",
+                "watch --kind bike-dock --gte five",
+                "sensors put d --kind bike-dock --gateway g --lat 91 --lon 0",
+                "index --name s1 --data unused --address 7400",
+                "index --name s1 --data unused --seed s2=nowhere",
+                "index --name s1 --data unused --directory-partitions 0",
                 "gateways put g --address 127.0.0.1:1",
                 "credentials revoke server"
             })

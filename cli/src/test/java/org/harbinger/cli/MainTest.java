@@ -22,14 +22,14 @@ class MainTest {
     @CsvSource(delimiter = '|', textBlock = """
             serch | 2 | serch
             index --name s1 | 2 | --data
-            index --name s1 --data DIR --http 8080 | 1 | is not an address
+            index --name s1 --data DIR --http 8080 | 2 | is not an address
             index --name s1 --data DIR --credentials DIR | 1 | harbinger init
             index --name s1 --data DIR --tls-key DIR | 2 | --tls-cert and --tls-key go together
-            search --kind bike-dock | 1 | a search needs a range
-            search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 1 | radius must be a distance
-            status --url localhost | 1 | is not a URL
-            status --url http://index_1:8080 | 1 | underscore
-            kinds put noise --unit dB --family loud --min 0 --max 1 | 1 | two-state, count, continuous
+            search --kind bike-dock | 2 | a search needs a range
+            search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 2 | radius must be a distance
+            status --url localhost | 2 | is not a URL
+            status --url http://index_1:8080 | 2 | underscore
+            kinds put noise --unit dB --family loud --min 0 --max 1 | 2 | two-state, count, continuous
             """)
     void aUsersMistakeIsOneLine(String words, int exitCode, String cause, @TempDir Path folder) {
         assertThat(run(words.replace("DIR", folder.toString()).split(" "))).isEqualTo(exitCode);
