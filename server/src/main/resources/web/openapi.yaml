@@ -1011,6 +1011,7 @@ components:
             offender: {type: boolean, description: "It has broken an arm, and gets no other"}
             debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
             arm_endpoint: {type: [string, "null"], description: "A hash of the address, port and token under which its gateway arms it"}
+            arm_boot: {type: [string, "null"], description: "The run of its gateway that sent an arm for which no such hash is known"}
         moved_at: {type: string, format: date-time, description: "No sample or history up to this time counts. It is there if the sensor has changed its place or kind, and a restore keeps it. A sensor that is first registered after a restore or a recovery has the time of that, until its first reading."}
         small_moves:
           type: object
@@ -1020,6 +1021,7 @@ components:
             from_lat: {type: number}
             from_lon: {type: number}
             last_at: {type: string, format: date-time}
+            via: {type: array, items: {type: number}, maxItems: 32, description: "The latitude and longitude, in turn, of each place that it has had in between"}
         model_outdated: {type: boolean, description: "Only if true: its neighbours have shown a move since its last reading, which its model lacks. Once restored, it is unchecked until it is read."}
         answered_out_of_service: {type: boolean, description: "It has said so itself since its last reading, and matches nothing"}
         model_version: {type: integer}
