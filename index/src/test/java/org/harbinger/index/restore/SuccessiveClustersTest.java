@@ -13,6 +13,7 @@ import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backup is restored into a second cluster, and then into a third that knows nothing of the second. */
 class SuccessiveClustersTest {
@@ -87,6 +88,24 @@ class SuccessiveClustersTest {
         assertThat(restored).isGreaterThan(version);
         recover(third);
         assertThat(change(third)).isGreaterThan(restored + 1_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it has the inputs that the second had: journal/bugs/numbers-rest-on-clock.md",
+            withExceptions = AssertionError.class)
+    void numbersRiseInAThirdClusterWhoseClockIsBehindTheSeconds() {
+        Backup backup = backUp();
+        TestCluster second = new TestCluster(new Simulation(7, first.sim.nowMillis() + 3_600_000), 3);
+        backup.restoreInto(second);
+        long seq = pushedSeq(second);
+        long version = change(second);
+
+        TestCluster third = successorOf(first);
+        backup.restoreInto(third);
+
+        assertThat(third.await(third.registry().get("d")).reading().seq()).isGreaterThan(seq);
+        assertThat(versionOf("d", third)).isGreaterThan(version);
     }
 
     @Test
