@@ -7,7 +7,7 @@
 **Fix.** The file holds its contents twice, in different sectors, and a damaged half is rewritten at the start. That keeps the epoch, history and folder id too. 0.3.0 reads the first half and ignores the rest, so no cluster version is needed.
 If both halves are lost, a lone server takes the highest version of any entry in its log. That also mends a folder in which 0.3.0 has already saved the 0, while such entries remain.
 
-The log alone would not do: after a finalize with no write since, it shows the older version. That case remains when the whole file is lost, and `harbinger upgrade finalize` ends it.
+The log alone would not do: after a finalize with no write since, it shows the older version. So a lone server's `upgrade finalize` now logs an entry of the new version before it answers.
 A second file would not do either, since a step back to 0.3.0 would leave it out of date.
 
-**Test.** `DamagedServerFileTest`.
+**Test.** `DamagedServerFileTest`, and `RollingUpgradeTest.shouldKeepALoneServersVersionThoughItsFileIsLostAtOnce`.

@@ -12,6 +12,7 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Surveys;
@@ -81,7 +82,14 @@ public final class Upgrade {
                         server -> rpc.call(server, Service.PREPARE_VERSION.number(), request, PREPARE_TIMEOUT)
                                 .handle((_, _) -> server)))
                 .thenCompose(_ -> rpc.versions().use(version))
+                .thenCompose(_ -> servers.size() == 1 ? logVersion() : Futures.done())
                 .thenCompose(_ -> ask(servers));
+    }
+
+    /** A lone server that loses its {@code server} file has only its log to tell it the version. That is in use even if this fails. */
+    private CompletableFuture<Void> logVersion() {
+        return Futures.discard(metadata.edit(seen -> List.of(Entries.of(seen.cluster().toBuilder())))
+                .exceptionally(_ -> metadata.topology()));
     }
 
     private int agreedVersion(List<String> servers, Map<String, Heartbeat> reports) {

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.VersionRange;
+import org.harbinger.index.Founding;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
 import org.harbinger.index.admin.Upgrade;
 import org.harbinger.sim.SimDisk;
+import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 
 /** A cluster of this release, and servers that speak the versions of the next two. */
@@ -63,6 +66,23 @@ class RollingUpgradeTest {
 
         roll(OLD, site.boxes.reversed());
         assertWholeAt(OLD_VERSION);
+    }
+
+    @Test
+    void shouldKeepALoneServersVersionThoughItsFileIsLostAtOnce() {
+        Site lone = new Site(new Simulation(1, site.sim.nowMillis()));
+        Box box = lone.add("s0").start(Map.of());
+        lone.await(box.node.createCluster(Founding.withDefaults("hash")));
+        box.speaks = NEW;
+        box.start(Map.of());
+        lone.runSeconds(20);
+        lone.await(box.node.upgrade().finalizeUpgrade());
+
+        box.machine.losePower();
+        box.machine.disk().makeUnreadable("server");
+        box.start(Map.of());
+
+        assertThat(box.node.versions().inUse()).isEqualTo(NEW_VERSION);
     }
 
     @Test
