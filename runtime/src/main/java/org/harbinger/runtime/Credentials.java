@@ -38,6 +38,10 @@ public final class Credentials {
 
     private final Path folder;
     private final Role role;
+
+    /** The server or gateway that this process is, once that is known. */
+    private volatile @Nullable String ownName;
+
     private volatile Loaded loaded;
     private @Nullable Texts lastSeen;
     private @Nullable String lastProblem;
@@ -81,6 +85,7 @@ public final class Credentials {
             throw new IOException(
                     credentials.holderFile() + " belongs to " + credentials.loaded.identity + ", not to " + name);
         }
+        credentials.ownName = name;
         return credentials;
     }
 
@@ -117,7 +122,7 @@ public final class Credentials {
             lastSeen = found;
             if (settled && !found.equals(loaded.texts)) {
                 Loaded fresh = parse(found);
-                String name = loaded.identity.name();
+                String name = ownName != null ? ownName : loaded.identity.name();
                 if (!fresh.trust.clusterId().equals(clusterId()) || (name != null && !fresh.identity.mayBe(name))) {
                     throw new IOException("they belong to another cluster, server or gateway");
                 }

@@ -121,6 +121,24 @@ class RotationTest {
                 .withMessageContaining("retired");
     }
 
+    @Test
+    void aServerOnTheSharedCertificateTakesItsOwnAndNotAnothers() throws IOException {
+        Path shared = folder.resolve("operator");
+        Credentials second = Credentials.load(shared, Role.SERVER, "s2");
+        String sharedSecret = second.secret();
+        issuer.issue(new Identity(Role.SERVER, "s2"), folder.resolve("s2"));
+
+        for (String source : List.of("server", "s2")) {
+            Files.write(
+                    shared.resolve("server.pem"),
+                    Files.readAllBytes(folder.resolve(source).resolve("server.pem")));
+            second.reload();
+            second.reload();
+
+            assertThat(second.secret().equals(sharedSecret)).as(source).isEqualTo(source.equals("server"));
+        }
+    }
+
     /** Such a certificate would outlast its true authority, since it names another as its issuer. */
     @Test
     void aCertificateFromAnIntermediateUnderTheNewAuthoritysNameIsRefused() throws Exception {
