@@ -15,7 +15,7 @@ Pushes knew too much: they [waited for a restore that nobody had begun](bugs/los
 
 The reply is a 409. Clients repeat a 503 on every server, and no server can do better.
 
-**Limit.** An import into a new cluster *before* its restore has begun still wins, since that cluster knows of no loss.
+A new cluster knows of no loss before its restore has begun. There the restore [fills in what was left out](registered-before-restore.md).
 
 ## Whether a backup covers a loss after the metadata was forced
 

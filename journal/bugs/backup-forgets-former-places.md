@@ -51,4 +51,4 @@ The shard notes that in the sensor's `Stay`, and forgets a reading from before i
 Giving every unread sensor the date of the restore would have been less code. But it misses a sensor that has taken the old sample already, which half of the four new cases in `ForgottenMoveTest` do. All four failed before.
 On a real server, two docks that matched on a push from their former place now stay unchecked.
 
-**Left.** An id that is registered before the restore, and is not in the backup, is a new sensor, as in any new cluster.
+An id that is registered before the restore, and is not in the backup, [was closed last](former-place-matches-after-restore.md).

@@ -1,11 +1,11 @@
-# After a restore, a sample from a former place matches, if the id was registered in the new cluster first (open)
+# After a restore, a sample from a former place matched, if the id was registered in the new cluster first
 
-An independent check found it on real processes, and `lab/bugs/operating/former_place_matches_after_restore.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/operating/former_place_matches_after_restore.py`.
 
-**Promises:** P22, P125.
+**How it showed.** After a backup, a new dock pushed 12 bikes and moved 5 km. The cluster was lost. The dock was registered at its new place in a new cluster, and the backup was restored. The source repeated its push, and the dock matched.
 
-**Steps:** back up. A new dock then pushes 12 bikes, and moves 5 km. Lose the cluster. Register the dock at its new place in a new cluster, and restore. The source repeats the push. Expected: it is dropped, as with --control, which registers the dock after the restore. Got: the dock is a predicted match.
+**Cause.** Only ids that were registered after a restore were taken to have an unknown past.
 
-**Cause:** only Handover.afterUnknownLife dates an id by the restore. Restores.distrustAll leaves the stays of registered sensors alone.
+**Fix.** The end of the restore [rules out samples from before such an id was registered here](../registered-before-restore.md).
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Test.** `RegisteredBeforeRestoreTest.anIdThatTheBackupLacksTakesNoSampleFromBeforeItWasRegistered`.

@@ -95,6 +95,7 @@ public final class Directory implements Registry {
                 resolver,
                 handover,
                 new ShareClaims(partitions, recount, versions),
+                new Assumptions(versions, clock),
                 metadataWriter,
                 host.background());
         this.models = new ModelWriter(resolver, sensors, shards, metadataWriter, host.background());
@@ -121,7 +122,8 @@ public final class Directory implements Registry {
     }
 
     @Override
-    public CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
+    public CompletableFuture<Saved> change(String id, List<String> fields, UnaryOperator<Sensor> change) {
+        int given = DefaultedField.named(fields);
         return metadata.serve(deadline -> {
             Names.requireId("id", id);
             UnaryOperator<Sensor> checked = old -> {
@@ -131,11 +133,12 @@ public final class Directory implements Registry {
                 return changed;
             };
             // This server's metadata may not have the gateway or the kind yet.
-            return sensors.change(id, checked, deadline)
-                    .exceptionallyCompose(failure -> Futures.cause(failure) instanceof Refusal refusal
-                                    && refusal.code() == Refusal.Code.INVALID
-                            ? deadline.retry(metadata::refresh).thenCompose(_ -> sensors.change(id, checked, deadline))
-                            : CompletableFuture.failedFuture(failure));
+            return sensors.change(id, given, checked, deadline)
+                    .exceptionallyCompose(failure ->
+                            Futures.cause(failure) instanceof Refusal refusal && refusal.code() == Refusal.Code.INVALID
+                                    ? deadline.retry(metadata::refresh)
+                                            .thenCompose(_ -> sensors.change(id, given, checked, deadline))
+                                    : CompletableFuture.failedFuture(failure));
         });
     }
 

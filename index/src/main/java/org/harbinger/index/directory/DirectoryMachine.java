@@ -221,7 +221,7 @@ public final class DirectoryMachine implements StateMachine {
         if (row.getEpoch() != (row.hasIntent() ? epoch : asked.getEpoch()) || !sameLastWrite || otherIntent) {
             return false;
         }
-        Row.Builder next = row.toBuilder().setEpoch(epoch);
+        Row.Builder next = row.toBuilder().setEpoch(epoch).setAssumed(asked.getAssumed());
         if (command.hasStamp() && !asked.getKeepsLastWrite()) {
             next.setLastWrite(command.getStamp());
         }

@@ -14,6 +14,7 @@ import org.harbinger.core.table.IdColumn;
 import org.harbinger.core.table.IdIndex;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.directory.wire.Assumed;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.directory.wire.Row;
@@ -30,7 +31,7 @@ final class DirectoryTable {
     private static final int NO_HOME = 0;
     private static final int SERVER_BITS = 18;
 
-    private static final int ROW_BYTES = 44;
+    private static final int ROW_BYTES = 52;
     private static final int TOMBSTONE_BYTES = 60;
     private static final int INTENT_BYTES = 500;
 
@@ -52,6 +53,9 @@ final class DirectoryTable {
 
     private final NarrowColumn marks = new NarrowColumn(0);
 
+    /** An {@link Assumed}: its time, above a byte that holds its fields. */
+    private final NarrowColumn assumed = new NarrowColumn(0);
+
     private final List<String> serverNames = new ArrayList<>(List.of(""));
     private final Map<String, Integer> serverCodes = new HashMap<>(Map.of("", 0));
     private long idBytes;
@@ -72,6 +76,7 @@ final class DirectoryTable {
             NarrowColumn kinds,
             NarrowColumn lastWrites,
             NarrowColumn marks,
+            NarrowColumn assumed,
             List<String> serverNames) {
         Row row(int number) {
             Row.Builder row = Row.newBuilder()
@@ -90,6 +95,11 @@ final class DirectoryTable {
                         .setServer(serverNames.get((int) (lastWrite & ((1 << SERVER_BITS) - 1))))
                         .setArrivedMs(lastWrite >>> SERVER_BITS));
             }
+            if (assumed.get(number) != 0) {
+                row.getAssumedBuilder()
+                        .setRegisteredAtMs(assumed.get(number) >> Byte.SIZE)
+                        .setDefaultedFields((int) assumed.get(number) & 0xFF);
+            }
             Intent intent = intents.get(number);
             if (intent != null) {
                 row.setIntent(intent);
@@ -105,7 +115,18 @@ final class DirectoryTable {
     /** A view that is good until the next {@link #put}. */
     View view() {
         return new View(
-                ids.size(), ids, kindNames, intents, tombstones, epochs, cells, kinds, lastWrites, marks, serverNames);
+                ids.size(),
+                ids,
+                kindNames,
+                intents,
+                tombstones,
+                epochs,
+                cells,
+                kinds,
+                lastWrites,
+                marks,
+                assumed,
+                serverNames);
     }
 
     /** A view that never changes, for any thread. */
@@ -121,6 +142,7 @@ final class DirectoryTable {
                 kinds.copy(),
                 lastWrites.copy(),
                 marks.copy(),
+                assumed.copy(),
                 List.copyOf(serverNames));
     }
 
@@ -189,6 +211,10 @@ final class DirectoryTable {
                         ? -stamp.getTicket()
                         : stamp.getArrivedMs() << SERVER_BITS | serverCode(stamp.getServer()));
         marks.set(number, Integer.toUnsignedLong(stamp.getMark()));
+        assumed.set(
+                number,
+                row.getAssumed().getRegisteredAtMs() << Byte.SIZE
+                        | row.getAssumed().getDefaultedFields());
         asideBytes -= asideBytes(number);
         if (row.hasIntent()) {
             intents.put(number, row.getIntent());

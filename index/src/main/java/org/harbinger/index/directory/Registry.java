@@ -120,8 +120,15 @@ public interface Registry {
     /**
      * Applies {@code change}, perhaps more than once, to a registered sensor. Unlike a get and a put, it cannot undo a
      * change made in between. It must keep the id.
+     *
+     * @param fields the API's names of those that it sets. No restore fills them in, even if it sets them to their defaults.
      */
-    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change);
+    CompletableFuture<Saved> change(String id, List<String> fields, UnaryOperator<Sensor> change);
+
+    /** A change that names no field. */
+    default CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
+        return change(id, List.of(), change);
+    }
 
     /** As {@link #put}, for each row. A row that contradicts an earlier one with the same id is refused. */
     CompletableFuture<BulkResult> putAll(List<? extends SensorWrite> sensors);

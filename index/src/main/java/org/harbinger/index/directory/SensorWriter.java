@@ -58,6 +58,7 @@ final class SensorWriter {
     private final Resolver resolver;
     private final Handover handover;
     private final ShareClaims shares;
+    private final Assumptions assumptions;
     private final MetadataCache metadata;
     private final Tickets tickets;
     private final Executor background;
@@ -194,6 +195,7 @@ final class SensorWriter {
             Resolver resolver,
             Handover handover,
             ShareClaims shares,
+            Assumptions assumptions,
             MetadataWriter writer,
             Executor background) {
         this.background = background;
@@ -202,6 +204,7 @@ final class SensorWriter {
         this.resolver = resolver;
         this.handover = handover;
         this.shares = shares;
+        this.assumptions = assumptions;
         this.tickets = writer.tickets();
     }
 
@@ -215,10 +218,17 @@ final class SensorWriter {
         return deadline.untilAll(
                 sensors,
                 CONTENDED,
-                open -> resolve(open, deadline).thenCompose(found -> tryAll(found, plans(open, found), call)));
+                open -> resolve(open, deadline)
+                        .thenCompose(found -> tryAll(
+                                IntStream.range(0, open.size())
+                                        .mapToObj(i -> assumptions.registering(
+                                                found.get(i), DefaultedField.givenBy(open.get(i))))
+                                        .toList(),
+                                plans(open, found),
+                                call)));
     }
 
-    CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change, RetryDeadline deadline) {
+    CompletableFuture<Saved> change(String id, int givenFields, UnaryOperator<Sensor> change, RetryDeadline deadline) {
         Call call = new Call(deadline);
         return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(found -> {
@@ -228,7 +238,10 @@ final class SensorWriter {
                                 .absenceOf(found.getFirst().row());
                         throw call.intended.isEmpty() ? absence : absence.inDoubt();
                     }
-                    return tryAll(found, plans(List.of(change.apply(old.sensor())), found), call)
+                    return tryAll(
+                                    List.of(Assumptions.giving(found.getFirst(), givenFields)),
+                                    plans(List.of(change.apply(old.sensor())), found),
+                                    call)
                             .thenApply(done -> done.getFirst()
                                     .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
                                     .savedOrThrow());
@@ -272,7 +285,11 @@ final class SensorWriter {
                                                 .toList(),
                                         deadline)
                                 .thenCompose(found -> tryAll(
-                                        found,
+                                        found.stream()
+                                                .map(one -> Assumptions.hasUnknownPast(one.row(), metadata.topology())
+                                                        ? Assumptions.withKnownPast(one)
+                                                        : one)
+                                                .toList(),
                                         IntStream.range(0, open.size())
                                                 .mapToObj(i -> plan(open.get(i), found.get(i), seqFloor))
                                                 .toList(),
@@ -312,12 +329,16 @@ final class SensorWriter {
                     Plan plan = Plan.of(
                                     found, found.row().hasHome() ? Intent.getDefaultInstance() : null, HeapRoom.NONE)
                             .assumingNone(!found.row().hasHome());
-                    return tryAll(all, List.of(plan), call).thenApply(done -> {
-                        var _ = done.getFirst()
-                                .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
-                                .savedOrThrow();
-                        return existed.get();
-                    });
+                    return tryAll(
+                                    List.of(Assumptions.giving(found, DefaultedField.ATTRIBUTES.bit())),
+                                    List.of(plan),
+                                    call)
+                            .thenApply(done -> {
+                                var _ = done.getFirst()
+                                        .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
+                                        .savedOrThrow();
+                                return existed.get();
+                            });
                 }));
     }
 
@@ -506,7 +527,7 @@ final class SensorWriter {
                         .assumingNone(old == null && write instanceof SensorDraft draft && draft.leavesFieldsOut());
     }
 
-    /** A sensor that is registered keeps its fields, and learns only of a move that the backup shows. */
+    /** A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. */
     private Plan plan(BackedUp saved, Found found, long seqFloor) {
         Registered present = found.sensor();
         long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
@@ -515,10 +536,11 @@ final class SensorWriter {
         }
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);
-        if (untilMillis == 0) {
+        Sensor completed = Assumptions.completed(found, present.sensor(), saved.sensor());
+        if (untilMillis == 0 && completed.equals(present.sensor())) {
             return Plan.of(found, null, HeapRoom.NONE);
         }
-        Intent.Builder intent = Registrations.intentFor(present.sensor()).toBuilder();
+        Intent.Builder intent = Registrations.intentFor(completed).toBuilder();
         intent.getSensorBuilder().setElsewhereUntilMs(untilMillis);
         return new Plan(
                 Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent.build(), HeapRoom.LASTING);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
-import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Recoveries;
@@ -13,7 +12,8 @@ import org.harbinger.runtime.Host;
 
 /**
  * Gives new versions to the sensors that were registered here before the restore of another cluster's backup. Both clusters may
- * have counted from 1, so an ETag from that one could otherwise match other content here.
+ * have counted from 1, so an ETag from that one could otherwise match other content here. Those that the backup lacks also get the
+ * date before which they may have been elsewhere: see {@link Assumptions}.
  */
 record VersionLeap(
         Host host, MetadataCache metadata, DirectoryCalls directory, Resolver resolver, Reconciler reconciler) {
@@ -23,12 +23,16 @@ record VersionLeap(
         return version < Recoveries.restoredVersionFloor(metadata.topology().cluster());
     }
 
+    private boolean isDue(Row row) {
+        return isDue(row.getEpoch()) || Assumptions.hasUnknownPast(row, metadata.topology());
+    }
+
     /** Goes through the whole directory. */
     CompletableFuture<?> raiseAll() {
         return !isDue(0)
                 ? Futures.done()
                 : reconciler
-                        .idsOf(row -> (row.hasHome() || row.hasIntent()) && isDue(row.getEpoch()))
+                        .idsOf(row -> (row.hasHome() || row.hasIntent()) && isDue(row))
                         .thenCompose(ids -> Futures.inSlices(
                                 ids,
                                 SLICE_ROWS,
@@ -52,9 +56,10 @@ record VersionLeap(
     private CompletableFuture<List<Row>> due(List<String> ids, RetryDeadline deadline) {
         return resolver.resolve(ids, false, deadline)
                 .thenApply(all -> all.stream()
-                        .filter(found ->
-                                found.sensor() != null && isDue(found.row().getEpoch()))
-                        .map(Found::rewritten)
+                        .filter(found -> found.sensor() != null && isDue(found.row()))
+                        .map(found -> Assumptions.hasUnknownPast(found.row(), metadata.topology())
+                                ? Assumptions.datedByRegistration(found)
+                                : found.rewritten())
                         .toList());
     }
 }

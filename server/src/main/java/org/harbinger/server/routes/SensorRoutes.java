@@ -98,9 +98,10 @@ public final class SensorRoutes {
     }
 
     private Written change(Request request) {
-        Fields fields = request.fields()
-                .allowOnly(List.of(
-                        "paused", "reads_per_hour", "out_of_service", "reports", "device", "name", "attributes"));
+        List<String> names =
+                List.of("paused", "reads_per_hour", "out_of_service", "reports", "device", "name", "attributes");
+        Fields fields = request.fields().allowOnly(names);
+        List<String> given = names.stream().filter(fields::has).toList();
         Map<String, String> changes = Objects.requireNonNullElse(fields.optionalTexts("attributes"), Map.of());
         UnaryOperator<Sensor> change = old -> new Sensor(
                 old.id(),
@@ -116,7 +117,7 @@ public final class SensorRoutes {
                 fields.flag("reports", old.reports()),
                 Attributes.of(old.attributes()).with(changes),
                 fields.has("device") ? fields.id("device") : old.device());
-        return written(idIn(request), request.write(() -> registry.change(idIn(request), change)));
+        return written(idIn(request), request.write(() -> registry.change(idIn(request), given, change)));
     }
 
     private Object putAll(Request request) {

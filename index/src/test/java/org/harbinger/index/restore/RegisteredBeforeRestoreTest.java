@@ -1,0 +1,188 @@
+package org.harbinger.index.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.SensorDraft;
+import org.harbinger.api.SensorWrite;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.Registered;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A routine import reaches a new cluster before the restore does. */
+class RegisteredBeforeRestoreTest {
+    private static final Sensor SAVED = new Sensor(
+            "a",
+            TestCluster.KIND,
+            "north",
+            51.5,
+            -0.12,
+            "Quay",
+            20,
+            10,
+            true,
+            true,
+            false,
+            Map.of("zone", "A", "owner", "city"),
+            "post");
+    private static final Sensor SIBLING = dock("b").withDevice("post", 20);
+
+    private final TestCluster old = new TestCluster(5, 3);
+    private final Backup backup = backUp(old, SAVED, SIBLING, dock("c").withReports(true));
+    private final TestCluster next = SuccessiveClustersTest.successorOf(old);
+
+    @Test
+    void theFieldsThatWereLeftOutComeFromTheBackup() {
+        put(bare("a"), bare("b"), bare("c"));
+        put(bare("a"), bare("b"), bare("c"));
+        List<String> servers = next.running();
+        servers.forEach(server -> next.machine(server).crash());
+        servers.forEach(next::start);
+        next.runSeconds(10);
+
+        backup.restoreInto(next);
+        long version = get("a").version();
+        backup.restoreInto(next);
+
+        assertThat(next.listAll())
+                .map(Registered::sensor)
+                .containsExactlyInAnyOrder(SAVED, SIBLING, dock("c").withReports(true));
+        assertThat(get("a").version()).isEqualTo(version);
+    }
+
+    @Test
+    void aFieldThatWasGivenStaysEvenAtItsDefault() {
+        put(
+                new SensorDraft(
+                        "a",
+                        TestCluster.KIND,
+                        "north",
+                        51.5,
+                        -0.12,
+                        "",
+                        7,
+                        5,
+                        null,
+                        null,
+                        null,
+                        null,
+                        Map.of("zone", "B"),
+                        null),
+                dock("b"));
+        put(new SensorDraft("a", TestCluster.KIND, "north", 51.5, -0.12, null, null, null, false));
+        next.await(next.registry().change("a", List.of("out_of_service"), same -> same));
+
+        backup.restoreInto(next);
+
+        assertThat(get("a").sensor())
+                .isEqualTo(new Sensor(
+                        "a",
+                        TestCluster.KIND,
+                        "north",
+                        51.5,
+                        -0.12,
+                        "",
+                        7,
+                        5,
+                        false,
+                        false,
+                        false,
+                        Map.of("zone", "B", "owner", "city"),
+                        "post"));
+        assertThat(get("b").sensor()).isEqualTo(dock("b"));
+    }
+
+    @Test
+    void aDeviceThatCannotTakeTheSensorStopsNoRestore() {
+        put(bare("a"), dock("other").withDevice("post", 30));
+        put(new SensorDraft("b", TestCluster.KIND, "north", 51.5, -0.12, null, null, null, null, null, true));
+
+        backup.restoreInto(next);
+
+        assertThat(get("a").sensor()).isEqualTo(SAVED.withDevice("post", 0));
+        assertThat(get("b").sensor()).isEqualTo(dock("b").withDevice("", 20).withReports(true));
+    }
+
+    @Test
+    void aClustersOwnBackupChangesNoFieldAndKeepsAnEarlySample() {
+        long sampledMillis = next.sim.nowMillis() - 5_000;
+        put(bare("a"), SIBLING);
+        next.await(next.registry().change("a", List.of("reports"), sensor -> sensor.withReports(true)));
+        Backup own = Backup.of(next);
+        next.await(next.registry().change("a", List.of("reports"), sensor -> sensor.withReports(false)));
+        next.await(next.registry().delete("b"));
+        put(bare("b"), bare("later"));
+        push("later", sampledMillis);
+
+        own.restoreInto(next);
+
+        assertThat(next.listAll())
+                .map(Registered::sensor)
+                .containsExactlyInAnyOrder(dock("a"), dock("b"), dock("later"));
+        assertThat(get("later").reading()).isNotNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdThatTheBackupLacksTakesNoSampleFromBeforeItWasRegistered(boolean takenAlready) {
+        long sampledMillis = next.sim.nowMillis() - 5_000;
+        put(dock("later").withDevice("", 0));
+        if (takenAlready) {
+            push("later", sampledMillis);
+        }
+
+        backup.restoreInto(next);
+        push("later", sampledMillis);
+
+        assertThat(get("later").reading()).isNull();
+    }
+
+    @Test
+    void samplesFromAfterTheRegistrationOrFromThePlaceInTheBackupCount() {
+        long beforeMillis = next.sim.nowMillis() - 5_000;
+        List<String> ids = List.of("c", "prompt", "delayed");
+        ids.forEach(id -> put(dock(id).withDevice("", 0)));
+        next.runSeconds(10);
+        long afterMillis = next.sim.nowMillis();
+        push("c", beforeMillis);
+        push("prompt", afterMillis);
+
+        backup.restoreInto(next, true);
+        push("delayed", afterMillis);
+        new Backup(old, 0, List.of()).restoreInto(next, true);
+
+        assertThat(ids).allMatch(id -> get(id).reading() != null);
+    }
+
+    private static Backup backUp(TestCluster cluster, Sensor... sensors) {
+        cluster.await(cluster.registry().putAll(List.of(sensors)));
+        return Backup.of(cluster);
+    }
+
+    private static Sensor dock(String id) {
+        return Sensor.of(id, TestCluster.KIND, "north", 51.5, -0.12);
+    }
+
+    private static SensorDraft bare(String id) {
+        return new SensorDraft(id, TestCluster.KIND, "north", 51.5, -0.12, null, null, null, null);
+    }
+
+    private void put(SensorWrite... writes) {
+        assertThat(next.await(next.registry().putAll(List.of(writes))).refused())
+                .isEmpty();
+    }
+
+    private void push(String id, long atMillis) {
+        next.await(next.registry().push(List.of(PushedReading.of(id, 12, atMillis)), ""));
+        next.runSeconds(10);
+    }
+
+    private Registered get(String id) {
+        return next.await(next.registry().get(id));
+    }
+}
