@@ -9,6 +9,29 @@ import { startDemo } from "./demo.js";
 
 const MARKUP_ID = "<img src=x onerror=alert(1)>";
 
+/**
+ * Runs in a tab. Answers its watches with a snapshot, and then with statuses by the tab's clock, until `isCut` is set.
+ * @param {object} answer
+ */
+function scriptWatches(answer) {
+  const realFetch = fetch;
+  window.fetch = async (url, options) => {
+    if (!String(url).includes("/v1/watch")) return realFetch(url, options);
+    const start = (/** @type {ReadableStreamDefaultController} */ stream) => {
+      const send = (/** @type {string} */ name) =>
+        "isCut" in window ||
+        stream.enqueue(new TextEncoder().encode(`event: ${name}\ndata: ${JSON.stringify(answer)}\n\n`));
+      send("snapshot");
+      const timer = setInterval(send, 5000, "status");
+      options?.signal?.addEventListener("abort", () => {
+        clearInterval(timer);
+        stream.error(options.signal?.reason);
+      });
+    };
+    return new Response(new ReadableStream({ start }), { headers: { "Content-Type": "text/event-stream" } });
+  };
+}
+
 describe("the map page", { timeout: 300_000 }, () => {
   /** @type {Awaited<ReturnType<typeof startDemo>>} */
   let demo;
@@ -221,6 +244,17 @@ describe("the map page", { timeout: 300_000 }, () => {
     await assertAccessible();
   });
 
+  it("keeps a popup clear of the legend on a phone", async () => {
+    for (let step = 0; step < 4; step++) {
+      await page.locator("#map").press("ArrowDown");
+      await page.waitForFunction(() => !document.querySelector(".leaflet-pan-anim"));
+    }
+    await page.locator("#results button").nth(2).press("Enter");
+    const edges = (/** @type {string} */ selector) =>
+      page.locator(selector).evaluate((box) => box.getBoundingClientRect().toJSON());
+    assert.ok((await edges(".leaflet-popup")).top >= (await edges("#legend")).bottom);
+  });
+
   it("shows markup in an id or a name as text, and a refusal in words", async () => {
     const [lat, lon] = [Number(await page.inputValue("#lat")), Number(await page.inputValue("#lon"))];
     await operate("PUT", `/v1/sensors/${encodeURIComponent(MARKUP_ID)}`, {
@@ -252,7 +286,8 @@ describe("the map page", { timeout: 300_000 }, () => {
   it("gives expected values, for a later time too", async () => {
     await page.getByLabel("When").fill("20");
     await sees("#summary", /likely to match at \d/);
-    await sees("#sensors li", /About \d+ bikes/);
+    await sees("#headline", / at \d/);
+    await sees("#sensors li", /At \d.*: About \d+ bikes/);
     await page.getByLabel("When").fill("0");
   });
 
@@ -289,6 +324,26 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.reload();
     assert.equal(await inScope(), drawn);
     await page.goto(link);
+  });
+
+  it("says in the form's own order what is wrong with a point, and forgets it for a circle", async () => {
+    for (const points of ["95,0 51,0 51,1", "here and there"]) {
+      await page.getByLabel("Within").selectOption("area");
+      await page.locator("#points").fill(points);
+      await page.locator("#points").press("Enter");
+      await sees("#warning", "each a latitude up to 90, and then a longitude");
+      await page.getByLabel("Within").selectOption("500");
+      await sees("#headline", / among /);
+    }
+  });
+
+  it("says why a city cannot be watched, and offers nothing that a watch ignores", async () => {
+    await page.getByLabel("Show").selectOption("watch");
+    assert.ok(await page.getByLabel("How many").isDisabled());
+    await page.getByLabel("Within").selectOption("city");
+    await sees("#warning", "too large to watch");
+    assert.ok(await page.getByLabel("Repeat").isHidden());
+    await page.getByLabel("Within").selectOption("500");
   });
 
   it("shows changes as they happen, without searching", async () => {
@@ -341,9 +396,9 @@ describe("the map page", { timeout: 300_000 }, () => {
     /**
      * Opens a tab, and searches once in it.
      * @param {import("node:test").TestContext} context
-     * @param {{mode?: string, candidates?: object[], delayMs?: number, overview?: object}} script
+     * @param {{mode?: string, candidates?: object[], delayMs?: number, overview?: object, place?: string}} script
      */
-    const open = async (context, { mode = "all", candidates = [], delayMs = 0, overview = {} }) => {
+    const open = async (context, { mode = "all", candidates = [], delayMs = 0, overview = {}, place = "" }) => {
       const tab = await browser.newPage();
       context.after(async () => {
         await tab.unrouteAll({ behavior: "ignoreErrors" });
@@ -355,21 +410,22 @@ describe("the map page", { timeout: 300_000 }, () => {
       const counts = {
         in_scope: candidates.length,
         verified_match: counted("verified-match"),
-        predicted_match: 0,
+        predicted_match: counted("predicted-match"),
         unchecked: counted("unchecked"),
         rejected: 0,
       };
-      await tab.route("**/v1/search?*", async (route) => {
+      const rest = { complete: true, missing: [], next: null, expected_matches: 1, sent_at };
+      await tab.addInitScript(scriptWatches, { candidates, rejected: [], counts, ...rest });
+      await tab.route("**/v1/search*", async (route) => {
         await tab.getByLabel("Repeat").evaluate((box) => Object.assign(box, { checked: false }));
         await tab.clock.fastForward(delayMs);
-        const rest = { complete: true, missing: [], next: null, expected_matches: 1, sent_at };
         await route.fulfill({ json: { candidates, counts, ...rest } });
       });
       await tab.route("**/v1/sensors/*", (route) => route.fulfill({ json: { reads_left: 0, reads_per_hour: 6 } }));
       await tab.route("**/v1/overview", async (route) => {
         await route.fulfill({ json: { ...(await (await route.fetch()).json()), ...overview } });
       });
-      await tab.goto(`${demo.servers[0].url}/#kind=bike-dock&gte=5&lat=0&lon=0&mode=${mode}`);
+      await tab.goto(`${demo.servers[0].url}/#kind=bike-dock&gte=5&lat=0&lon=0&mode=${mode}${place}`);
       /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
       const shows = (selector, hasText) => tab.locator(selector, { hasText }).first().waitFor({ state: "attached" });
       if (mode === "verified") {
@@ -403,6 +459,27 @@ describe("the map page", { timeout: 300_000 }, () => {
       const none = await open(context, { mode: "verified", candidates: [paused] });
       await none.shows("#headline", "None could be verified");
       await none.shows("#summary", /try again in about \d+ min/);
+    });
+
+    it("ages a watch's estimates, and shows no sure label once its link is cut", async (context) => {
+      const candidates = [{ ...unread, id: "a", label: "predicted-match", expected: 9 }];
+      const { tab, shows } = await open(context, { mode: "watch", candidates });
+      await shows("#sensors li", /Predicted 99% As of \d+ s ago: About 9 bikes/);
+      await tab.clock.runFor("02:00");
+      await shows("#sensors li", /Predicted 99% As of \d+ min ago: About 9 bikes/);
+      await tab.evaluate("window.isCut = true");
+      await tab.clock.runFor(7000);
+      await shows("#warning", "their sensors are unchecked");
+      await shows("#sensors li", /Unchecked\s+No reading · its servers are not answering/);
+      await shows("#legend li", /^0 predicted/);
+    });
+
+    it("says how the rows of a route and of an area are ordered", async (context) => {
+      const [row, points] = [{ ...unread, id: "a", distance_m: undefined }, "&points=0,0 0,0.01 0.01,0"];
+      const route = await open(context, { candidates: [{ ...row, along_m: 300 }], place: `&radius=route${points}` });
+      await route.shows("[aria-label='Sensors, in order along the route'] li", "300 m along the route");
+      const area = await open(context, { candidates: [row], place: `&radius=area${points}` });
+      await area.shows("[aria-label='Sensors, likeliest first'] li", "Unchecked 99%");
     });
 
     it("names silent gateways, and claims no saving", async (context) => {
@@ -449,6 +526,16 @@ describe("the map page", { timeout: 300_000 }, () => {
     await docs.close();
   });
 
+  it("says on the API page that it cannot show a watch", async () => {
+    const docs = await browser.newPage();
+    await docs.goto(`${demo.servers[0].url}/docs.html`);
+    await docs.locator(".opblock-get", { hasText: "/v1/watch" }).click();
+    await docs.getByRole("button", { name: "Try it out" }).click();
+    await docs.getByText("cannot show a stream").waitFor();
+    assert.equal(await docs.getByRole("button", { name: "Execute" }).count(), 0);
+    await docs.close();
+  });
+
   it("asks for a key when the cluster needs one", async () => {
     const { secret } = await operate("PUT", "/v1/keys/page", { queries_per_s: 100 });
     await operate("PATCH", "/v1/settings", { anonymous_queries_per_s: 0 });
@@ -472,11 +559,13 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByLabel("Show").selectOption("nearest");
     await sees("#headline", /^\d+ match(es)?$/);
     await page.getByLabel("Show").selectOption("all");
+    await page.locator("#budget", { hasText: "Not known" }).waitFor({ state: "attached" });
     process.kill(demo.servers[1].pid, "SIGKILL");
     await sees("#warning", "Incomplete answer");
     await page.getByRole("button", { name: "Cluster" }).click();
     await sees("#health", "Impaired");
     await sees("#saved", "Not known");
+    await sees("#budget", "Not known");
   });
 
   it("opens on the last server of three", async () => {

@@ -9,6 +9,7 @@ const REFRESH_MS = 2000;
 const KEPT_OVERVIEWS = 150;
 const AVERAGED_OVERVIEWS = 15;
 const MOST_NAMED = 8;
+const HOUR_MS = 3_600_000;
 
 const HEALTH = {
   healthy: ["✓ Healthy", "Every copy is up to date."],
@@ -80,6 +81,7 @@ export class ClusterView {
     if (earlier) showSaving(overview, contactsPerSecond(earlier, overview));
     showChart(this.#history.slice(1).map((later, index) => contactsPerSecond(this.#history[index], later)));
     showQuality(overview);
+    if (isPartial(overview)) return showNoUsage();
     showPurposes(overview);
     showUsage(overview);
   }
@@ -108,8 +110,8 @@ function serverRow(server) {
  * @param {number} rate contacts a second
  */
 function showSaving(overview, rate) {
-  const { health, sensors, servers, poll_s, silent_gateways, paused_gateways } = overview;
-  if (health === "impaired" || servers.some(({ up_ms }) => up_ms === 0)) {
+  const { sensors, poll_s, silent_gateways, paused_gateways } = overview;
+  if (isPartial(overview)) {
     return showNoSaving("Part of the cluster is not answering, so a low count would be no saving.");
   }
   if (silent_gateways.length > 0) return showNoSaving(`${silenceOf(overview)} A low count would be no saving.`);
@@ -124,6 +126,11 @@ function showSaving(overview, rate) {
     barRow(`Polling each sensor every ${number(poll_s)} s`, pollingRate * 3600, most * 3600, " an hour"),
     barRow("Harbinger", rate * 3600, most * 3600, " an hour"),
   );
+}
+
+/** @param {Overview} overview adds up only what the servers that answer have counted */
+function isPartial({ health, servers }) {
+  return health === "impaired" || servers.some(({ up_ms }) => up_ms === 0);
 }
 
 /** @param {string} why */
@@ -168,13 +175,22 @@ function showPurposes({ servers }) {
   byId("purposes").replaceChildren(...rows);
 }
 
+function showNoUsage() {
+  setText("budget", "Not known");
+  setText("budget-detail", "Part of the cluster is not answering, so its contacts cannot be counted.");
+  for (const id of ["gateways", "purposes"]) byId(id).replaceChildren(element("li", {}, "Not known"));
+}
+
 /** @param {Overview} overview */
-function showUsage({ budget, busiest_gateways }) {
+function showUsage({ budget, busiest_gateways, servers }) {
+  const shortestMs = Math.min(...servers.map(({ up_ms }) => up_ms));
+  const since =
+    shortestMs < HOUR_MS ? ` One server has counted only since it started, ${duration(shortestMs)} ago.` : "";
   const spent = (100 * budget.contacts_last_hour) / Math.max(1, budget.reads_per_hour);
   setText("budget", `${number(spent, 1)}% of the budget spent`);
   setText(
     "budget-detail",
-    `${number(budget.contacts_last_hour)} contacts of the ${number(budget.reads_per_hour)} allowed. ` +
+    `${number(budget.contacts_last_hour)} contacts of the ${number(budget.reads_per_hour)} allowed.${since} ` +
       `Sensors that cannot be read now: ${number(budget.spent_sensors)}. Silent: ${number(budget.silent_sensors)}.`,
   );
   byId("gateways").replaceChildren(...busiest_gateways.map(({ id, load }) => barRow(id, 100 * load, 100, "%")));

@@ -41,7 +41,7 @@ const ADVICE = {
   kind: "This cluster has no such kind of sensor. Choose one.",
   radius: "Choose how far to look.",
   minutes: "The time must be a whole number of minutes from 0 to 60.",
-  points: "Points must be like “51.5,-0.12 51.51,-0.1”.",
+  points: "Points must be like “51.5,-0.12 51.51,-0.1”: each a latitude up to 90, and then a longitude up to 180.",
   mode: "Choose what to show.",
 };
 
@@ -181,6 +181,11 @@ export class QueryForm {
       field(wrong).closest("details")?.setAttribute("open", "");
       return ADVICE[wrong];
     }
+    const { shape, points } = this.area();
+    const isOffEarth = points.some(([lat, lon]) => Math.abs(lat) > 90 || Math.abs(lon) > 180);
+    if (isOffEarth && !byId("drawing").hidden) return ADVICE.points;
+    const unfit = whyNot(field("mode").value, shape);
+    if (unfit) return `${unfit} Choose “Every sensor”, or a circle.`;
     const [gte = -Infinity, lte = Infinity] = ["gte", "lte"].map(optionalNumber);
     return gte > lte ? "Nothing can match, because “At least” is above “At most”." : "";
   }
@@ -213,18 +218,29 @@ export class QueryForm {
 
   #fitToChoices() {
     const { shape } = this.area();
-    // Only a circle and a route say which sensors are the nearest, and a city is too large to watch.
-    for (const option of byId("mode").querySelectorAll("option")) {
-      option.disabled = option.value !== "all" && (shape === "city" || (shape === "area" && option.value !== "watch"));
-      if (option.disabled && option.selected) field("mode").value = "all";
-    }
+    for (const option of byId("mode").querySelectorAll("option")) option.disabled = whyNot(option.value, shape) !== "";
     byId("drawing").hidden = shape !== "area" && shape !== "route";
     byId("place").hidden = shape !== "circle";
+    // Nobody could put right a field that is hidden.
+    for (const wrong of FIELDS.map(field).filter((each) => each.matches("#query [hidden] :invalid"))) {
+      wrong.value = wrong.defaultValue;
+    }
     field("minutes").disabled = this.verifies || this.watches;
     setText("when", this.#minutes > 0 ? `in ${this.#minutes} min` : "now");
     const { family, unit } = this.kind;
     for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
     field("live").disabled = this.verifies || this.watches || shape === "city";
-    field("count").disabled = field("mode").value === "all";
+    field("count").disabled = field("mode").value === "all" || this.watches;
   }
+}
+
+/**
+ * Why a choice under “Show” does not go with a shape; empty if it does.
+ * @param {string} mode
+ * @param {string} shape
+ */
+function whyNot(mode, shape) {
+  if (mode === "watch") return shape === "city" ? "A whole city is too large to watch." : "";
+  const hasNearest = shape !== "city" && shape !== "area";
+  return mode === "all" || hasNearest ? "" : "Only a circle or a route has nearest sensors.";
 }

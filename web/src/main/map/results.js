@@ -1,4 +1,5 @@
 /** @import { Answer, Candidate, Kind, Label, Query } from "../client/types.js" */
+/** @import { Row } from "./watched.js" */
 import { demoteExpired, nowMs } from "../client/index.js";
 import { byId, element, setText } from "./dom.js";
 import { symbol } from "./symbols.js";
@@ -18,7 +19,8 @@ export class Results {
    * @param {Answer} answer
    * @param {number} askedMs when its request left. Ages count from then, since the reply may have been long on its way.
    */
-  constructor(kind, query, answer, askedMs) {
+  constructor(kind, query, answer, askedMs, { isWatched = false } = {}) {
+    this.isWatched = isWatched;
     this.#askedMs = askedMs;
     this.kind = kind;
     this.query = query;
@@ -47,13 +49,14 @@ export class Results {
       .join(" ");
   }
 
-  /** @param {Candidate} sensor */
+  /** @param {Row} sensor */
   describe(sensor) {
     const sentUnixMs = Date.parse(this.answer.sent_at);
     const context = { sentUnixMs, sinceMs: nowMs() - this.#askedMs, lapsed: this.#wasVerified(sensor) };
     const likelihood = sensor.label === "verified-match" ? "" : chance(sensor.probability);
     const meters = metersTo(sensor);
     const forecast = sensor.label === "verified-match" ? "" : expectation(sensor, this.kind);
+    const along = sensor.distance_m === undefined ? " along the route" : "";
     return element(
       "span",
       { className: "sensor" },
@@ -62,11 +65,24 @@ export class Results {
         "span",
         {},
         element("b", {}, sensor.name || sensor.id),
-        meters === undefined ? " " : ` · ${distance(meters)} `,
+        meters === undefined ? " " : ` · ${distance(meters)}${along} `,
       ),
       element("span", { className: "chance" }, `${LABELS[sensor.label]} ${likelihood} `),
-      element("span", { className: "quiet" }, forecast + evidence(sensor, this.kind, context)),
+      element("span", { className: "quiet" }, this.#timeOf(sensor) + forecast + evidence(sensor, this.kind, context)),
     );
+  }
+
+  /** @param {Row} sensor has a chance and an estimate, which may be for another time than now */
+  #timeOf({ heardMs, probability }) {
+    if (probability === null) return "";
+    if (heardMs !== undefined) return `As of ${duration(nowMs() - heardMs)} ago: `;
+    return this.#laterTime && `At ${this.#laterTime}: `;
+  }
+
+  /** The time of day that the search asks about; empty if that is now. */
+  get #laterTime() {
+    if (!this.query.in_s) return "";
+    return new Date(this.answer.forecast_for ?? "").toLocaleTimeString([], { timeStyle: "short" });
   }
 
   /** @param {Candidate} sensor */
@@ -92,12 +108,12 @@ export class Results {
         : `${number(matches)} ${lapsed ? "matched when read" : matches === 1 ? "match" : "matches"}`;
     const scope = this.query.mode === "top" ? "" : ` among ${number(counts.in_scope)}`;
     const empty = complete && counts.in_scope === 0 && this.query.mode !== "top";
-    setText("headline", empty ? "No such sensors here" : found + scope + (complete ? "" : ", incomplete"));
-    const later = this.query.in_s
-      ? ` at ${new Date(this.answer.forecast_for ?? "").toLocaleTimeString([], { timeStyle: "short" })}`
-      : "";
+    const later = this.#laterTime && ` at ${this.#laterTime}`;
+    setText("headline", empty ? "No such sensors here" : found + scope + later + (complete ? "" : ", incomplete"));
+    // A watch keeps its labels current, but not the chances whose sum this is.
+    const likely = this.isWatched ? "Last update" : `About ${number(expected_matches)} likely to match${later}`;
     const summary = [
-      lapsed ? "Search again to verify" : `About ${number(expected_matches)} likely to match${later}`,
+      lapsed ? "Search again to verify" : likely,
       unread > 0 && `${number(unread)} not verified`,
       this.readableMs > nowMs() && `try again in about ${duration(this.readableMs - nowMs() + 999)}`,
       `${duration(nowMs() - this.#askedMs)} ago`,
@@ -111,6 +127,7 @@ export class Results {
       legendEntry("unchecked", counts.unchecked),
       element("li", {}, `${number(counts.rejected)} unlikely`),
     );
+    byId("sensors").ariaLabel = `Sensors, ${orderOf(candidates[0])}`;
     this.#renderList(candidates.slice(0, MOST_LISTED), onSensor);
   }
 
@@ -144,6 +161,12 @@ export class Results {
 /** @param {Candidate} sensor has a distance only in a circle, or along a route */
 function metersTo({ distance_m, along_m }) {
   return distance_m ?? along_m;
+}
+
+/** @param {Partial<Candidate>} first */
+function orderOf({ distance_m, along_m } = {}) {
+  if (distance_m !== undefined) return "nearest first";
+  return along_m === undefined ? "likeliest first" : "in order along the route";
 }
 
 /** @param {Answer} answer */

@@ -175,7 +175,7 @@ export class SearchView {
           for await (const answer of watchedAnswers(client, query, signal)) {
             if (signal.aborted) return;
             if (isOutOfSight()) return this.#withdraw("Searching…", "");
-            this.#show(new Results(kind, query, answer, nowMs()));
+            this.#show(new Results(kind, query, answer, nowMs(), { isWatched: true }));
           }
         },
         () => this.#withdraw("No answer", ""),

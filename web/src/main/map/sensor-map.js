@@ -7,6 +7,8 @@ import { distance } from "./words.js";
 const REACH_PIXELS = 14;
 /** More sensors than this are drawn as plain dots. */
 const MOST_SYMBOLS = 5000;
+/** What a popup must leave free at the top of the map, with its own tip. */
+const LEGEND_PIXELS = 110;
 const METERS_PER_DEGREE = 111_195;
 
 /** The map. Sensors are drawn on one canvas, which stays quick with thousands. Rings stand in for streets. */
@@ -140,8 +142,10 @@ export class SensorMap {
 
   /** @param {Candidate} sensor is brought into view */
   openPopup(sensor) {
-    this.#map.panInside(this.#placeOf(sensor), { padding: [160, 140], animate: false });
     this.#popup.openOn(this.#map);
+    const above = (this.#popup.getElement()?.offsetHeight ?? 0) + LEGEND_PIXELS;
+    const room = { paddingTopLeft: L.point(160, above), paddingBottomRight: L.point(160, 30) };
+    this.#map.panInside(this.#placeOf(sensor), { ...room, animate: false });
   }
 
   closePopup() {
