@@ -51,6 +51,7 @@ final class Backups {
     private final Consumer<String> log;
     private @Nullable Backup latest;
     private boolean restoring;
+    private boolean metadataWasForced;
 
     Backups(Replay replay, Readiness readiness, Consumer<String> log) {
         this.replay = replay;
@@ -60,6 +61,10 @@ final class Backups {
 
     boolean isRestoring() {
         return restoring;
+    }
+
+    void noteMetadataForced() {
+        metadataWasForced = true;
     }
 
     /** Tries once, and says whether the backup was saved. */
@@ -81,6 +86,7 @@ final class Backups {
                                 throw new Refusal(Refusal.Code.CONFLICT, "a recovery came between");
                             }
                             latest = new Backup(before, mark.get(), kindModels, sensors);
+                            metadataWasForced = false;
                         }))
                 .handle((_, failure) -> {
                     log.accept(failure == null ? "backed up " + sensors.size() + " sensors" : "no backup: " + failure);
@@ -123,7 +129,7 @@ final class Backups {
 
     /** No backup covers unnamed sensors once the metadata has been forced, so the manual has the operator give them up. */
     private CompletableFuture<?> abandonWhatCannotBeShown(List<String> missing) {
-        if (missing.isEmpty()) {
+        if (missing.isEmpty() || !metadataWasForced) {
             return Futures.done();
         }
         return step(node -> node.admin().currentTopology()).thenCompose(metadata -> {
