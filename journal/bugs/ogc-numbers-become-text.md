@@ -1,6 +1,6 @@
-# The manual's ogr2ogr command saves the numeric columns as text, if no sensor on the first page has a value (open)
+# The manual's ogr2ogr command saves the numeric columns as text, if no sensor on the first page has a value
 
-An independent check found it on real processes, and `lab/bugs/inputs/ogc-numbers-become-text.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/inputs/ogc-numbers-become-text.py` shows it.
 
 **Page:** docs/apps/gis.md: "Export a layer with GDAL" and "Read the columns".
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/ogc-number
 
 **Cause:** OgcRoutes.layer links to no schema (rel "describedby"), so GDAL guesses each type from the first page, where Feature.Properties has only nulls. Seen with GDAL 3.6.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Each layer links to `/ogc/schema`. The first try, with the standard's `describedby`, changed nothing: GDAL 3.6 compares the relation with `describedBy`. It also takes a list of types for text, so the schema marks nulls with `nullable`.
+
+**Test.** `OgcTest.gdalKnowsTheNumbersThoughTheFirstPageHasNone`.

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
@@ -72,6 +73,30 @@ class OgcTest {
     }
 
     @Test
+    void gdalKnowsTheNumbersThoughTheFirstPageHasNone() throws Exception {
+        assertThat(get(server.url + ITEMS + "?limit=500").findValues("last_value"))
+                .allMatch(JsonNode::isNull);
+
+        assertThat(idsFromGdal("-where", "last_value > 0.5 and high < 10 and age_s >= 0"))
+                .containsExactly("r/0");
+    }
+
+    @Test
+    void gdalFiltersByTheTimeOfTheLastReading() throws Exception {
+        assertThat(idsFromGdal("-where", "last_taken_at > '2020-01-01T00:00:00Z'"))
+                .containsExactly("r/0");
+        assertThat(idsFromGdal("-where", "id = 'none' or name = 'Weir'")).containsExactly("r/1");
+        assertThat(idsFromGdal("-where", "id = 'r/3' or id = 'r/4'")).containsExactlyInAnyOrder("r/3", "r/4");
+    }
+
+    @Test
+    void theFormatMayBeNamed() throws Exception {
+        assertThat(get(server.url + "/ogc?f=json")).isEqualTo(get(server.url + "/ogc"));
+        assertThat(get(server.url + ITEMS + "?f=GeoJSON&limit=2").path("features"))
+                .hasSize(2);
+    }
+
+    @Test
     void aFeatureHasItsValuesAndNoLabel() throws Exception {
         JsonNode feature = get(server.url + ITEMS + "/r%2F0");
 
@@ -115,9 +140,44 @@ class OgcTest {
     }
 
     @Test
-    void thePastHasNoFeatures() throws Exception {
+    void aTimeBeforeAllReadingsHasNoFeatures() throws Exception {
         assertThat(get(server.url + ITEMS + "?datetime=../2020-01-01T00:00:00Z").toString())
-                .contains("\"numberMatched\":0", "\"features\":[]");
+                .contains("\"numberReturned\":0", "\"features\":[]")
+                .doesNotContain("\"next\"");
+    }
+
+    @Test
+    void smallPagesListEachSensorThatWasLastReadInAPastInterval() throws Exception {
+        List<String> silent = IntStream.range(0, 300)
+                .filter(n -> n % 100 > 90)
+                .mapToObj(n -> "a" + n)
+                .toList();
+        server.operator
+                .putSensors(
+                        IntStream.range(0, 300)
+                                .mapToObj(n -> Sensor.of("a" + n, "air-monitor", "g", 50 + n * 1e-4, 1))
+                                .toList(),
+                        false)
+                .join();
+        Instant now = Instant.now();
+        server.operator
+                .pusher()
+                .push(IntStream.range(0, 300)
+                        .mapToObj(n -> PushedReading.of(
+                                "a" + n, 5, now.toEpochMilli() - (silent.contains("a" + n) ? 7_200_000 : 0)))
+                        .toList())
+                .join();
+
+        List<String> listed = new ArrayList<>();
+        JsonNode page =
+                get(server.url + "/ogc/collections/air-monitor/items?limit=2&datetime=../" + now.minusSeconds(3_600));
+        for (; page.findValuesAsString("rel").contains("next"); page = get(link(page, "next"))) {
+            assertThat(page.path("features")).hasSizeBetween(1, 2);
+            listed.addAll(page.findValuesAsString("id"));
+        }
+        listed.addAll(page.findValuesAsString("id"));
+
+        assertThat(listed).containsExactlyInAnyOrderElementsOf(silent);
     }
 
     @Test
@@ -141,6 +201,7 @@ class OgcTest {
         "404, " + ITEMS + "/none",
         "400, " + ITEMS + "?limit=0",
         "400, " + ITEMS + "?bbox=1",
+        "400, /ogc?f=html",
         "400, " + ITEMS + "?datetime=today",
         "400, " + ITEMS + "?colour=red"
     })

@@ -3,8 +3,10 @@ package org.harbinger.server.ogc;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
@@ -24,13 +26,18 @@ record FeatureSearch(SearchRoute.Index index) {
     /** A search that names its time verifies nothing, and keeps that time from page to page. */
     static final LaterTime NOW = LaterTime.in(Duration.ZERO);
 
+    static final int MAX_LIMIT = 2_000;
+
+    /** Enough for one page to pass over about a million sensors. */
+    private static final int MOST_SEARCHES = 500;
+
     private static final Projection EVERY_FIELD = Projection.USUAL.withFields(Field.values());
 
     // A page is held as rows, as features and twice as JSON. The search's own charge ends with its answer.
     private static final long TIMES_ITS_ROWS = 4;
     private static final long FEATURE_BYTES = 1_000;
 
-    /** {@code matched} counts the features of all pages. */
+    /** {@code matched} counts the sensors of all pages, wanted or not. */
     record Page(
             List<Feature> features, long matched, @Nullable String nextCursor) {
         static final Page EMPTY = new Page(List.of(), 0, null);
@@ -47,6 +54,29 @@ record FeatureSearch(SearchRoute.Index index) {
 
     /** Blocks. The standard cannot say that a page lacks features, so an incomplete answer is refused. {@code hold} charges bytes to the app. */
     Page find(Query query, String app, Loop loop, LongConsumer hold) {
+        return find(query, _ -> true, app, loop, hold);
+    }
+
+    /** The same, for only some features. It searches on until it has one, since GDAL takes an empty page for the last. */
+    Page find(Query query, Predicate<Feature> wanted, String app, Loop loop, LongConsumer hold) {
+        AtomicLong held = new AtomicLong();
+        LongConsumer holdLargest = bytes -> hold.accept(Math.max(0, bytes - held.getAndAccumulate(bytes, Math::max)));
+        Query asked = query;
+        for (int searches = 0; searches < MOST_SEARCHES; searches++) {
+            Page page = findOne(asked, app, loop, holdLargest);
+            List<Feature> found = page.features.stream().filter(wanted).toList();
+            if (found.size() > query.limit()) {
+                asked = asked.withLimit(Math.max(query.limit(), asked.limit() / 2));
+            } else if (found.isEmpty() && page.nextCursor != null) {
+                asked = asked.withLimit(Math.min(MAX_LIMIT, 2 * asked.limit())).withCursor(page.nextCursor);
+            } else {
+                return new Page(found, page.matched, page.nextCursor);
+            }
+        }
+        throw Refusal.invalid(TimeFilter.PARAMETER, "selects too few sensors of so large a layer; add a bbox");
+    }
+
+    private Page findOne(Query query, String app, Loop loop, LongConsumer hold) {
         Answer answer = CompletableFuture.supplyAsync(
                         () -> index.search(query, app, loop).thenApply(found -> {
                             hold.accept(TIMES_ITS_ROWS * found.rows().heapBytes()

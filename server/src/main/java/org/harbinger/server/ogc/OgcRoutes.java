@@ -2,6 +2,7 @@ package org.harbinger.server.ogc;
 
 import static org.harbinger.server.http.Route.Access.APP;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,14 @@ import tools.jackson.databind.JsonNode;
 /** The resources under {@code /ogc}. A kind is a collection, and its sensors are the features. */
 public final class OgcRoutes {
     private static final int USUAL_LIMIT = 1_000;
-    private static final int MAX_LIMIT = 2_000;
+    private static final int MAX_LIMIT = FeatureSearch.MAX_LIMIT;
+
+    /** Many clients add it to every request, though the standard leaves it to each server. */
+    private static final String FORMAT = "f";
+
+    /** Begins the cursors of a listing that selects by last readings. One whose time has only passed meanwhile must not start to. */
+    private static final String SELECTING = "~";
+
     private static final List<String> FILTERS = List.of("bbox", TimeFilter.PARAMETER, "limit");
     private static final String STANDARD = "http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/";
 
@@ -41,7 +49,10 @@ public final class OgcRoutes {
 
     private record Items(
             String type,
-            @JsonProperty("numberMatched") long matched,
+
+            @JsonProperty("numberMatched") @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long matched,
+
             @JsonProperty("numberReturned") int returned,
             List<Link> links,
             List<Feature> features) {}
@@ -49,6 +60,7 @@ public final class OgcRoutes {
     private final IndexNode node;
     private final FeatureSearch search;
     private final JsonNode definition = Json.MAPPER.readTree(OgcRoutes.class.getResourceAsStream("api.json"));
+    private final JsonNode schema = Json.MAPPER.readTree(OgcRoutes.class.getResourceAsStream("schema.json"));
 
     public OgcRoutes(IndexNode node) {
         this.node = node;
@@ -57,18 +69,26 @@ public final class OgcRoutes {
 
     public List<Route> routes() {
         return List.of(
-                Route.of("GET /ogc", APP, this::landing),
-                Route.of("GET /ogc/", APP, this::landing),
-                Route.of("GET /ogc/api", APP, _ -> reply(Link.OPENAPI, definition)),
-                Route.of(
-                        "GET /ogc/conformance",
-                        APP,
-                        _ -> new Conformance(List.of(STANDARD + "core", STANDARD + "geojson"))),
-                Route.of("GET /ogc/collections", APP, this::catalog),
-                Route.of("GET /ogc/collections/{kind}", APP, request -> layer(kind(request.pathValue()), request)),
-                Route.of("GET /ogc/collections/{kind}/items", APP, this::items)
-                        .taking("bbox", TimeFilter.PARAMETER, "limit", "cursor"),
-                Route.of("GET /ogc/collections/{kind}/items/{id}", APP, this::item));
+                get("/ogc", this::landing),
+                get("/ogc/", this::landing),
+                get("/ogc/api", _ -> reply(Link.OPENAPI, definition)),
+                get("/ogc/schema", _ -> reply(Link.SCHEMA, schema)),
+                get("/ogc/conformance", _ -> new Conformance(List.of(STANDARD + "core", STANDARD + "geojson"))),
+                get("/ogc/collections", this::catalog),
+                get("/ogc/collections/{kind}", request -> layer(kind(request.pathValue()), request)),
+                get("/ogc/collections/{kind}/items", this::items)
+                        .taking("bbox", TimeFilter.PARAMETER, "limit", "cursor", FORMAT),
+                get("/ogc/collections/{kind}/items/{id}", this::item));
+    }
+
+    private static Route get(String path, Route.Blocking handler) {
+        return Route.of("GET " + path, APP, request -> {
+                    String format = request.parameters().optional(FORMAT);
+                    Refusal.require(
+                            format == null || format.matches("(?i)(geo)?json"), FORMAT, "must be json or geojson");
+                    return handler.handle(request);
+                })
+                .taking(FORMAT);
     }
 
     private Landing landing(Request request) {
@@ -96,32 +116,50 @@ public final class OgcRoutes {
                 kind.name(),
                 kind.name(),
                 "Sensors with their expected values, in " + kind.unit(),
-                List.of(new Link("self", Link.JSON, url), new Link("items", Link.GEOJSON, url + "/items")));
+                List.of(
+                        new Link("self", Link.JSON, url),
+                        new Link("items", Link.GEOJSON, url + "/items"),
+                        new Link(Link.DESCRIBED_BY, Link.SCHEMA, root(request) + "/schema")));
     }
 
     private Reply items(Request request) {
         Kind kind = kind(request.pathValue());
-        Page page = page(kind, request);
+        TimeFilter time = TimeFilter.parse(request.parameters().optional(TimeFilter.PARAMETER));
+        String cursor = request.parameters().optional("cursor");
+        boolean selects = cursor == null ? time.namesPastTime(node.clock().wallMillis()) : cursor.startsWith(SELECTING);
+        String mark = selects ? SELECTING : "";
+        Page page = page(kind, time, selects, cursor == null ? null : cursor.substring(mark.length()), request);
         List<Link> links = new ArrayList<>();
-        links.add(new Link(
-                "self", Link.GEOJSON, pageUrl(kind, request.parameters().optional("cursor"), request)));
+        links.add(new Link("self", Link.GEOJSON, pageUrl(kind, cursor, request)));
         if (page.nextCursor() != null) {
-            links.add(new Link("next", Link.GEOJSON, pageUrl(kind, page.nextCursor(), request)));
+            links.add(new Link("next", Link.GEOJSON, pageUrl(kind, mark + page.nextCursor(), request)));
         }
         return reply(
                 Link.GEOJSON,
-                new Items("FeatureCollection", page.matched(), page.features().size(), links, page.features()));
+                new Items(
+                        "FeatureCollection",
+                        selects ? null : page.matched(),
+                        page.features().size(),
+                        links,
+                        page.features()));
     }
 
-    private Page page(Kind kind, Request request) {
+    private Page page(Kind kind, TimeFilter time, boolean selects, @Nullable String cursor, Request request) {
         Parameters given = request.parameters();
         Query query = FeatureSearch.everyValue(
                         kind.name(), given.has("bbox") ? box(given.text("bbox")) : Area.EVERYWHERE)
                 .withLimit(Math.min(given.integer("limit", USUAL_LIMIT), MAX_LIMIT));
-        TimeFilter time = TimeFilter.parse(given.optional(TimeFilter.PARAMETER));
-        if (given.has("cursor")) {
+        if (selects) {
+            return search.find(
+                    query.withCursor(cursor),
+                    time::holdsLastReadingOf,
+                    request.caller(),
+                    request.loop(),
+                    request::hold);
+        }
+        if (cursor != null) {
             // The cursor keeps the first page's time, so a listing goes on even if that time passes meanwhile.
-            return search.find(query.withCursor(given.text("cursor")), request.caller(), request.loop(), request::hold);
+            return search.find(query.withCursor(cursor), request.caller(), request.loop(), request::hold);
         }
         return time.earliestForecast(node.clock().wallMillis())
                 .map(when -> search.find(query.withLater(when), request.caller(), request.loop(), request::hold))

@@ -1,5 +1,6 @@
 package org.harbinger.server.ogc;
 
+import java.time.Instant;
 import java.util.Optional;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Refusal;
@@ -29,9 +30,23 @@ record TimeFilter(long fromMillis, long toMillis) {
         return text.isEmpty() || text.equals("..") ? open : Parameters.parseUnixMillis(PARAMETER, text);
     }
 
-    /** The earliest time that it takes in and that has a forecast. Empty if it lies in the past, or over an hour ahead. */
+    /** A time that has passed has no forecast, so it is about last readings. GIS tools send a filter on that column this way. */
+    boolean namesPastTime(long nowMillis) {
+        return (fromMillis == Long.MIN_VALUE ? toMillis : fromMillis) < nowMillis - LaterTime.SKEW_MILLIS;
+    }
+
+    boolean holdsLastReadingOf(Feature feature) {
+        String taken = feature.properties().lastTakenAt();
+        if (taken == null) {
+            return false;
+        }
+        long millis = Instant.parse(taken).toEpochMilli();
+        return fromMillis <= millis && millis <= toMillis;
+    }
+
+    /** The earliest time that it takes in, unless it {@link #namesPastTime}. Empty if that is over an hour ahead. */
     Optional<LaterTime> earliestForecast(long nowMillis) {
-        if (toMillis < nowMillis - LaterTime.SKEW_MILLIS || fromMillis > nowMillis + LaterTime.LONGEST_LEAD_MILLIS) {
+        if (fromMillis > nowMillis + LaterTime.LONGEST_LEAD_MILLIS) {
             return Optional.empty();
         }
         return Optional.of(fromMillis <= nowMillis ? FeatureSearch.NOW : new LaterTime(false, fromMillis));

@@ -40,6 +40,16 @@ class FeatureSearchTest {
                         Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE));
     }
 
+    @Test
+    void noEmptyPageLinksToAnother() {
+        FeatureSearch search = new FeatureSearch((query, _, _) -> CompletableFuture.completedFuture(
+                new Answer(Counts.NONE, 0, new Rows(0), true, List.of(), query.cursor() == null ? "more" : null, 0)));
+
+        assertThat(search.find(FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce(), _ -> {})
+                        .nextCursor())
+                .isNull();
+    }
+
     private static final class AtOnce implements Loop {
         @Override
         public void execute(Runnable task) {
