@@ -106,13 +106,13 @@ test("a sensor may have moved to what a snapshot lacks", async (context) => {
 
 test("a change never shows an older reading than a search has", async (context) => {
   const client = await clientOf(context, [
-    (response) => response.write(snapshot([match("a", 1)]) + change(match("a", 2))),
+    (response) => response.write(snapshot([match("a", 1)]) + [2, 3, 4].map((seq) => change(match("a", seq))).join("")),
     (response) => response.end(JSON.stringify(answer([match("a", 3)]))),
   ]);
   const events = client.watch(QUERY);
   await hear(events, 2);
   await client.search(QUERY);
-  assert.deepEqual(await hear(events, 1), ["change a#3"]);
+  assert.deepEqual(await hear(events, 2), ["change a#3", "change a#4"]);
   await events.return();
 });
 

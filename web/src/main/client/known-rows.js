@@ -59,7 +59,7 @@ export class KnownRows {
  * @param {Partial<Candidate>} row
  * @returns {Known}
  */
-function essence({ label, reason, reading, lat, lon, distance_m, along_m }) {
+export function essence({ label, reason, reading, lat, lon, distance_m, along_m }) {
   const meters = distance_m ?? along_m;
   return {
     label: label ?? "rejected",

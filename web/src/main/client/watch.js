@@ -2,7 +2,7 @@
 /** @import { Delivery } from "./delivery.js" */
 /** @import { Servers } from "./servers.js" */
 /** @import { Answer, Query, WatchEvent } from "./types.js" */
-import { KnownRows } from "./known-rows.js";
+import { essence, KnownRows } from "./known-rows.js";
 import { HarbingerError, Unanswered } from "./servers.js";
 
 const SILENCE_MS = 6000;
@@ -19,6 +19,8 @@ export class Watch {
   #query;
   #request;
   #known = new KnownRows();
+  /** @type {Map<string, string>} By id, the rows that were told with a later reading than the server sent. */
+  #early = new Map();
   #begun = false;
   #saidLost = false;
   #pauseMs = FIRST_PAUSE_MS;
@@ -79,8 +81,9 @@ export class Watch {
         if (sent.type !== "change" && sent.complete) blindness.clear();
         else if (sent.type !== "change" && !blindness.isSet) blindness.set(BLIND_PAUSES * this.#pauseMs);
         for (const event of this.#translate(sent, snapshot)) {
-          if (event.type !== "status") this.#delivery.deliverRows(ticket, this.#query, event.candidates);
-          yield event;
+          if (event.type !== "status") event.candidates = this.#deliver(ticket, event);
+          if (event.type !== "change" || event.candidates.length + event.rejected.length + event.left.length > 0)
+            yield event;
         }
       }
       throw new Unanswered("the server ended the stream");
@@ -90,6 +93,24 @@ export class Watch {
       hangUp.abort();
       this.#delivery.endWatch(ticket);
     }
+  }
+
+  /**
+   * An event's candidates, with no reading older than a search has shown. When the server's own event of such a reading follows, it is left out.
+   * @param {number} ticket
+   * @param {WatchEvent & {type: "snapshot" | "change"}} event
+   */
+  #deliver(ticket, event) {
+    const sent = event.candidates.map(({ reading }) => reading?.seq ?? 0);
+    this.#delivery.deliverRows(ticket, this.#query, event.candidates);
+    for (const { id } of event.rejected) this.#early.delete(id);
+    for (const id of event.type === "change" ? event.left : []) this.#early.delete(id);
+    return event.candidates.filter((row, n) => {
+      const [told, before] = [JSON.stringify(essence(row)), this.#early.get(row.id)];
+      if ((row.reading?.seq ?? 0) > sent[n]) this.#early.set(row.id, told);
+      else this.#early.delete(row.id);
+      return told !== before;
+    });
   }
 
   /**

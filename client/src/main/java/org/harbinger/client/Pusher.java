@@ -36,12 +36,12 @@ public final class Pusher {
 
     /** Line n of the report is the n-th reading. A thousand in a call cost the cluster far less than a thousand calls. */
     public CompletableFuture<BulkReport> push(List<PushedReading> readings) {
-        return SplitBatches.send(PushLines.write(readings), this::send);
+        return SplitBatches.sendReadings(PushLines.write(readings), this::send);
     }
 
     /** The same, for readings that are JSON Lines already. */
     public CompletableFuture<BulkReport> pushLines(byte[] jsonLines) {
-        return SplitBatches.send(jsonLines.clone(), this::send); // The caller may use its buffer again.
+        return SplitBatches.sendReadings(jsonLines.clone(), this::send); // The caller may use its buffer again.
     }
 
     /** A server's Unix time, cut to whole seconds, for a sender that dates readings by its own clock. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.wire.BulkReport;
@@ -24,18 +25,32 @@ final class SplitBatches {
     private SplitBatches() {}
 
     static CompletableFuture<BulkReport> send(byte[] batch, Function<byte[], CompletableFuture<BulkReport>> sender) {
+        return send(batch, SplitBatches::idOf, sender);
+    }
+
+    /** Readings have no ticket, so those of one sensor may be parted. */
+    static CompletableFuture<BulkReport> sendReadings(
+            byte[] batch, Function<byte[], CompletableFuture<BulkReport>> sender) {
+        return send(batch, String::strip, sender);
+    }
+
+    private static CompletableFuture<BulkReport> send(
+            byte[] batch, UnaryOperator<String> keyOf, Function<byte[], CompletableFuture<BulkReport>> sender) {
         return sender.apply(batch).exceptionallyCompose(failure -> {
-            List<byte[]> halves = isTooLarge(failure) ? halves(batch) : List.of();
+            List<byte[]> halves = isTooLarge(failure) ? halves(batch, keyOf) : List.of();
             return halves.isEmpty()
                     ? CompletableFuture.failedFuture(failure)
-                    : send(halves.get(0), sender)
-                            .thenCompose(first -> send(halves.get(1), sender).handle((second, late) -> {
-                                if (late != null) {
-                                    throw new CompletionException(
-                                            cause(late) instanceof Refusal refusal ? refusal.inDoubt() : cause(late));
-                                }
-                                return sum(first, second);
-                            }));
+                    : send(halves.get(0), keyOf, sender)
+                            .thenCompose(first -> send(halves.get(1), keyOf, sender)
+                                    .handle((second, late) -> {
+                                        if (late != null) {
+                                            throw new CompletionException(
+                                                    cause(late) instanceof Refusal refusal
+                                                            ? refusal.inDoubt()
+                                                            : cause(late));
+                                        }
+                                        return sum(first, second);
+                                    }));
         });
     }
 
@@ -47,10 +62,10 @@ final class SplitBatches {
         return failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
     }
 
-    /** Empty if the batch has only one id. Latin-1 hands every byte on as it came. */
-    private static List<byte[]> halves(byte[] batch) {
+    /** Lines with one key stay together, so it is empty if all have the same. Latin-1 hands every byte on as it came. */
+    private static List<byte[]> halves(byte[] batch, UnaryOperator<String> keyOf) {
         List<String> lines = List.of(new String(batch, ISO_8859_1).split("\n", -1));
-        List<String> ids = lines.stream().map(SplitBatches::idOf).toList();
+        List<String> ids = lines.stream().map(keyOf).toList();
         List<String> distinct =
                 ids.stream().filter(id -> !id.isEmpty()).distinct().toList();
         if (distinct.size() < 2) {

@@ -66,6 +66,7 @@ public final class Watch implements AutoCloseable {
     private @Nullable KnownRows known;
     private @Nullable Attempt attempt;
     private final List<ServerLink> tried = new ArrayList<>();
+    private final EarlyReadings early = new EarlyReadings();
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private boolean saidLost;
 
@@ -260,7 +261,7 @@ public final class Watch implements AutoCloseable {
         private void takeChange(WatchEvent.Change change) {
             List<Difference> news = Objects.requireNonNull(known).update(change.rows(), change.left());
             if (snapshotLacked.isEmpty()) {
-                tellRows(change.rows(), change);
+                tellChange(change.rows(), change.left());
             } else {
                 tellDifferences(change.rows(), news);
             }
@@ -277,7 +278,8 @@ public final class Watch implements AutoCloseable {
             noteSight(answer.complete());
             if (known == null) {
                 known = new KnownRows(rows);
-                tellRows(rows, new WatchEvent.Snapshot(answer));
+                deliver(rows, List.of());
+                tell(new WatchEvent.Snapshot(answer));
             } else {
                 // A sensor that an incomplete snapshot lacks may have moved to a missing part, wherever it was.
                 tellDifferences(
@@ -300,12 +302,18 @@ public final class Watch implements AutoCloseable {
                     .map(difference ->
                             Objects.requireNonNull(difference.before()).id())
                     .toList();
-            tellRows(changed, new WatchEvent.Change(changed, left));
+            tellChange(changed, left);
         }
 
-        private void tellRows(Rows rows, WatchEvent event) {
-            delivery.deliverEvent(ticket, query, rows, lane::nowNanos);
-            tell(event);
+        private void tellChange(Rows rows, List<String> left) {
+            Rows news = deliver(rows, left);
+            if (news.size() > 0 || !left.isEmpty()) {
+                tell(new WatchEvent.Change(news, left));
+            }
+        }
+
+        private Rows deliver(Rows rows, List<String> left) {
+            return early.news(rows, left, () -> delivery.deliverEvent(ticket, query, rows, lane::nowNanos));
         }
 
         private void takeStatus(WatchEvent.Status status) {

@@ -208,6 +208,10 @@ class WatchFailoverTest {
         send(new WatchEvent.Change(rows("d1#2"), List.of()));
 
         assertThat(heard).containsExactly("change [d1#3] left []");
+
+        send(new WatchEvent.Change(rows("d1#3"), List.of()));
+        send(new WatchEvent.Change(rows("d1#4"), List.of()));
+        assertThat(heard).containsExactly("change [d1#3] left []", "change [d1#4] left []");
     }
 
     @Test

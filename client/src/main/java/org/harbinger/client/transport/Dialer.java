@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record Dialer(
         URI server,
         Bootstrap bootstrap,
+        Lookups lookups,
         EventLoop loop,
         @Nullable SslContext tls,
         Body.Spares spares,
@@ -26,6 +27,7 @@ record Dialer(
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        channel.pipeline().addLast(lookups.failureWatch(server.getHost()));
                         if (tls != null) {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc(), server.getHost(), port));
                         }

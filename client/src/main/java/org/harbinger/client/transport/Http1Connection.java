@@ -29,6 +29,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable Body body;
     private boolean keepAlive;
     private boolean closed;
+    private long exchanges;
 
     Http1Connection(Dialer dialer, Http1Line line) {
         this.dialer = dialer;
@@ -39,6 +40,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     void send(Line.Message message, Line.Listener newListener) {
         listener = newListener;
+        exchanges++;
         if (connected.isSuccess()) {
             write(message);
         } else {
@@ -70,8 +72,19 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
-    /** Gives up on the exchange too: HTTP/1.1 has no other way to. */
-    void close() {
+    /** How many it has begun. */
+    long exchanges() {
+        return exchanges;
+    }
+
+    /** Closes it if an exchange is under way: HTTP/1.1 has no other way to give one up. */
+    void giveUp() {
+        if (listener != null) {
+            close();
+        }
+    }
+
+    private void close() {
         listener = null;
         if (!closed) {
             closed = true;

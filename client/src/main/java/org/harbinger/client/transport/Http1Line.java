@@ -89,6 +89,9 @@ final class Http1Line implements Line {
         private final Listener listener;
         private @Nullable Http1Connection connection;
 
+        /** Its number among those of its connection, which goes on to carry others. */
+        private long exchange;
+
         Waiting(Message message, Listener listener) {
             this.message = message;
             this.listener = listener;
@@ -96,6 +99,7 @@ final class Http1Line implements Line {
 
         void sendOn(Http1Connection free) {
             connection = free;
+            exchange = free.exchanges() + 1;
             free.send(message, listener);
         }
 
@@ -103,8 +107,8 @@ final class Http1Line implements Line {
         public void cancel() {
             if (connection == null) {
                 waiting.remove(this);
-            } else {
-                connection.close();
+            } else if (connection.exchanges() == exchange) {
+                connection.giveUp();
             }
         }
     }

@@ -40,6 +40,7 @@ public final class HttpTransport implements Transport {
                     new AdaptiveRecvByteBufAllocator(1024, 16 << 10, LARGEST_READ_BYTES));
     private final RandomGenerator random = new SplittableRandom();
     private final Body.Spares spares = new Body.Spares();
+    private final Lookups lookups;
     private final boolean http2;
     private final @Nullable Path trusted;
     private final int mostConnections;
@@ -54,7 +55,8 @@ public final class HttpTransport implements Transport {
     }
 
     HttpTransport(boolean http2, @Nullable Path trusted, int mostConnections, Lookups.Names names) {
-        bootstrap.resolver(new Lookups(names));
+        this.lookups = new Lookups(names);
+        bootstrap.resolver(lookups);
         this.http2 = http2;
         this.trusted = trusted;
         this.mostConnections = mostConnections;
@@ -97,7 +99,7 @@ public final class HttpTransport implements Transport {
 
     private Dialer dialer(URI server, Runnable onHeard, String... protocols) {
         SslContext tls = server.getScheme().equals("https") ? tls(protocols) : null;
-        return new Dialer(server, bootstrap, loop, tls, spares, onHeard);
+        return new Dialer(server, bootstrap, lookups, loop, tls, spares, onHeard);
     }
 
     private SslContext tls(String... protocols) {

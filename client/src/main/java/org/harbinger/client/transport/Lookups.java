@@ -1,5 +1,9 @@
 package org.harbinger.client.transport;
 
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
@@ -9,6 +13,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.List;
@@ -31,8 +36,27 @@ final class Lookups extends AddressResolverGroup<InetSocketAddress> {
 
     private final Names names;
 
+    /** By name, the address that last took no connection. Confined to the loop. */
+    private final Map<String, InetAddress> lastFailed = new HashMap<>();
+
     Lookups(Names names) {
         this.names = names;
+    }
+
+    /** For a new channel. If that cannot connect, later ones try its name's next address. */
+    ChannelHandler failureWatch(String host) {
+        return new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void connect(
+                    ChannelHandlerContext context, SocketAddress remote, SocketAddress local, ChannelPromise promise) {
+                promise.addListener(done -> {
+                    if (!done.isSuccess()) {
+                        lastFailed.put(host, ((InetSocketAddress) remote).getAddress());
+                    }
+                });
+                context.connect(remote, local, promise);
+            }
+        };
     }
 
     @Override
@@ -49,7 +73,11 @@ final class Lookups extends AddressResolverGroup<InetSocketAddress> {
 
         @Override
         protected void doResolve(String host, Promise<InetAddress> result) {
-            resolve(host, result, all -> all.get(0));
+            resolve(
+                    host,
+                    result,
+                    all -> all.get(
+                            (lastFailed.containsKey(host) ? all.indexOf(lastFailed.get(host)) + 1 : 0) % all.size()));
         }
 
         @Override
