@@ -16,6 +16,6 @@ Both clients had the same mistake after a failover, and now let nothing leave th
 **Options.** Keeping such sensors in the group would bring back [watch-keeps-moved-sensor](watch-keeps-moved-sensor.md), since a watch of only the old place is complete. A copy of all rows for each blind watch could fill the app's memory in an outage.
 
 **Tests.** `WatchTest.aBlindWatchSaysThatASensorLeftOnlyOnceItSeesAgain`, and "a sensor may have moved to what a snapshot lacks" in `WatchFailoverTest` and `watch.test.js`.
-The first version of the cluster test passed without the fix: it watched everywhere, so the first shard's missing box covered the town.
+Our first four versions of the cluster test passed without the fix, since one of their missing boxes covered the whole town. The present one loses 16 of 400 sensors without it, where one was removed.
 
 **Cost.** A blind watch reports a removal in its sound part only once it is complete again.

@@ -78,7 +78,10 @@ final class WatchGroup {
     /** Since when every search has been refused. */
     private OptionalLong refusedNanos = OptionalLong.empty();
 
+    /** The periods that have passed, some of which a late loop may have skipped. */
     private long ticks;
+
+    private long nextTickNanos;
     private boolean searching;
     private boolean wholeIsDue;
     private boolean statusIsDue;
@@ -119,7 +122,9 @@ final class WatchGroup {
     }
 
     private void scheduleTick() {
-        lane.loop().schedule(TICK_NANOS - Math.floorMod(lane.nowNanos() - phaseNanos, TICK_NANOS), this::tick);
+        long nowNanos = lane.nowNanos();
+        nextTickNanos = nowNanos + TICK_NANOS - Math.floorMod(nowNanos - phaseNanos, TICK_NANOS);
+        lane.loop().schedule(nextTickNanos - nowNanos, this::tick);
     }
 
     private void tick() {
@@ -136,12 +141,14 @@ final class WatchGroup {
             lane.retire(key);
             return;
         }
+        long periods = 1 + (lane.nowNanos() - nextTickNanos) / TICK_NANOS;
         scheduleTick();
         if (searching) {
             sendStatus();
         }
-        wholeIsDue |= ++ticks % TICKS_PER_WHOLE_SEARCH == 0;
-        statusIsDue |= ticks % TICKS_PER_STATUS == 0;
+        ticks += periods;
+        wholeIsDue |= Math.floorMod(ticks, TICKS_PER_WHOLE_SEARCH) < periods;
+        statusIsDue |= Math.floorMod(ticks, TICKS_PER_STATUS) < periods;
         if (!searching) {
             search();
         }

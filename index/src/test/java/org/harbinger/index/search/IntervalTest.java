@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Family;
 import org.harbinger.api.Field;
@@ -41,6 +42,22 @@ class IntervalTest {
         assertCovers(
                 new Kind("humidity", "%", Family.CONTINUOUS, 0, 100),
                 back -> random.nextInt(back == 0 ? 990 : 940, 1_000) / 10.0);
+    }
+
+    @Test
+    void anIncompleteAnswerHasIntervalsToo() {
+        TestCluster three = new TestCluster(1, 3);
+        three.demand(three.register(1).getFirst());
+        three.runSeconds(1);
+        three.sim.network().isolate(three.machine("s2"));
+        three.runSeconds(2);
+
+        Answer answer = three.search(
+                "s2", TestCluster.everything().withProjection(Projection.USUAL.withFields(Field.values())));
+
+        assertThat(answer.complete()).isFalse();
+        assertThat(answer.rows().hasReading(0)).isFalse();
+        assertThat(answer.rows().estimate(0)).isNotNull();
     }
 
     private void assertCovers(Kind kind, IntToDoubleFunction valueSoManyBack) {

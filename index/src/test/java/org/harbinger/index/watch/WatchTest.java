@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,6 +31,7 @@ import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.runtime.ByteBudget;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.FairQueue;
@@ -204,6 +207,22 @@ class WatchTest {
     }
 
     @Test
+    void theDelaysOfAServerThatKeepsPausingDoNotAddUp() {
+        TestCluster cluster = new TestCluster(3, 1);
+        registerPushing(cluster, 40);
+        View view = new View(cluster, "s0", WEST);
+
+        for (int second = 0; second < 100; second++) {
+            cluster.machine("s0").pause();
+            cluster.sim.runFor(Duration.ofMillis(950));
+            cluster.machine("s0").resume();
+            cluster.sim.runFor(Duration.ofMillis(50));
+        }
+
+        assertThat(view.count(WatchEvent.Status.class)).isGreaterThanOrEqualTo(100 / 5);
+    }
+
+    @Test
     void aWatchKeepsItsOwnSensorsWithinItsMaximumAgeAndHasNoOthersRead() {
         TestCluster cluster = new TestCluster(4, 1);
         cluster.register(45);
@@ -254,8 +273,7 @@ class WatchTest {
         cluster.settle();
         View view = new View(cluster, "s0", WEST.withArea(new Area.Box(-0.3, 51.4, 0, 51.6)));
 
-        cluster.sim.network().isolate(cluster.machine("s0"));
-        cluster.runSeconds(1);
+        // All this takes less than the time between two of the watch's searches.
         Registry registry = cluster.node("s1").registry();
         CompletableFuture<?> removed = registry.delete("d399");
         cluster.await(registry.putAll(IntStream.range(0, 100)
@@ -265,23 +283,31 @@ class WatchTest {
                         sensors.get(n + 100).lon()))
                 .toList()));
         cluster.await(removed);
-        List<String> lost = cluster.node("s0").topology().shardsOf(TestCluster.KIND).stream()
-                .filter(shard -> shard.members().contains("s0"))
-                .limit(1)
-                .flatMap(shard -> shard.members().stream())
-                .filter(server -> !server.equals("s0"))
-                .toList();
+        List<String> lost = pairThatHoldsLeast(cluster.node("s0").topology().shardsOf(TestCluster.KIND));
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.sim.network().heal();
         cluster.runSeconds(20);
         assertThat(view.complete).isFalse();
         assertThat(view.count(WatchEvent.Change.class)).isPositive();
-        assertThat(view.sensors.size()).isEqualTo(400);
+        assertThat(view.sensors.size()).isGreaterThanOrEqualTo(399);
 
         lost.forEach(cluster::start);
         cluster.runSeconds(60);
         assertThat(view.complete).isTrue();
         assertThat(view.sensors).hasSize(399).doesNotContainKey("d399");
+    }
+
+    /** Two servers besides s0 that are the majority of some shards, but of none whose box covers the town. */
+    private static List<String> pairThatHoldsLeast(List<ShardRange> shards) {
+        ToLongFunction<List<String>> cells = pair -> shards.stream()
+                .filter(shard -> shard.members().containsAll(pair))
+                .mapToLong(shard -> shard.toCell() - shard.fromCell())
+                .sum();
+        return IntStream.range(1, 5)
+                .boxed()
+                .flatMap(one -> IntStream.range(1, one).mapToObj(other -> List.of("s" + one, "s" + other)))
+                .filter(pair -> cells.applyAsLong(pair) > 0)
+                .min(Comparator.comparingLong(cells))
+                .orElseThrow();
     }
 
     @Test
