@@ -1,6 +1,6 @@
-# A standard EventSource never comes back after a restart of the servers behind either proxy recipe (open)
+# A standard EventSource never comes back after a restart of the servers behind either proxy recipe
 
-An independent check found it on real processes, and `lab/bugs/clients/event_source_stays_closed.py` shows it. The cause comes from reading the code.
+An independent check found it on real processes, and `lab/bugs/clients/event_source_stays_closed.py` shows it.
 
 **Promise:** docs/apps/watches.md: "A browser's own `EventSource` also works ... It reconnects by itself, and then gets a whole new snapshot." P154 (docs/operating/proxies.md): watches work behind the recipes.
 
@@ -12,4 +12,11 @@ An independent check found it on real processes, and `lab/bugs/clients/event_sou
 
 It showed in every run. --control connects without a proxy, and breaks only the connection.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** An EventSource tries again after a stream that ends. The server gives it a 429 or a 503 as a 200 with one `end` event, and both recipes give it an empty stream when no server answers.
+It is known by the two headers that the standard makes it send. Other callers, and lasting refusals, keep their statuses.
+
+**Options.** `Last-Event-ID` would mark a reconnection exactly, but needs a new `id` line in the stream, and would not cover a page that is opened during the outage.
+
+**Tests.** The two on EventSource in `ProxyTest`.
+
+**Cost.** Another library that sends both headers and no key now gets the `end` event, and the request counts as a 200 in the metrics.

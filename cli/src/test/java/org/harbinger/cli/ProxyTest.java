@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.ports.Ports;
@@ -41,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class ProxyTest {
     private static final String SEARCH = "/v1/search?kind=bike-dock&gte=5&wait_ms=0&limit=2";
+
+    private static final String[] EVENT_SOURCE = {"Accept", "text/event-stream", "Cache-Control", "no-cache"};
 
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -220,6 +223,67 @@ class ProxyTest {
         assertThat(statuses).isLessThan(15);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"nginx", "haproxy"})
+    void withNoServerOnlyAnEventSourceGetsAStreamThatItWillTryAgain(String which) throws Exception {
+        String watch = startRecipe(which, "http://" + Ports.freeAddress()) + "/v1/watch?kind=bike-dock&gte=5";
+
+        HttpResponse<String> reply = ask("GET", watch, EVENT_SOURCE);
+
+        assertThat(reply.statusCode()).isEqualTo(200);
+        assertThat(reply.headers().firstValue("Content-Type")).hasValue("text/event-stream");
+        assertThat(reply.headers().firstValue("Access-Control-Allow-Origin")).hasValue("*");
+        assertThat(ask("GET", watch, "Accept", "text/event-stream").statusCode())
+                .isBetween(502, 503);
+    }
+
+    @Test
+    void anEventSourceGetsAPassingRefusalAsAnEventAndALastingOneAsAStatus() throws Exception {
+        assertThat(ask("GET", server.url + "/v1/watch?kind=bike-dock&gte=x", EVENT_SOURCE)
+                        .statusCode())
+                .isEqualTo(400);
+        server.operator
+                .call("PATCH", "/v1/settings", Map.of("anonymous_queries_per_s", 1))
+                .join();
+        HttpRequest watch = HttpRequest.newBuilder(URI.create(server.url + "/v1/watch?kind=bike-dock&gte=5"))
+                .headers(EVENT_SOURCE)
+                .build();
+
+        Iterator<String> lines;
+        do {
+            HttpResponse<Stream<String>> reply = http.send(watch, HttpResponse.BodyHandlers.ofLines());
+            assertThat(reply.statusCode()).isEqualTo(200);
+            lines = reply.body().iterator();
+        } while (lines.next().equals("event: snapshot"));
+
+        assertThat(lines.next()).startsWith("data: ").contains("\"status\":429");
+    }
+
+    @Test
+    void haproxyGivesUpASearchOrAWatchOnAFrozenServer() throws Exception {
+        HttpServer frozen = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        frozen.createContext("/v1/", _ -> {});
+        frozen.createContext("/readyz", exchange -> {
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        frozen.start();
+        try {
+            startHaproxy(Files.readString(Path.of("../deploy/haproxy.cfg"))
+                    .replaceAll(
+                            "index\\d.example.org:8080",
+                            "127.0.0.1:" + frozen.getAddress().getPort())
+                    .replace("bind :80", "bind " + address)
+                    .replace("server 20s", "server 100ms"));
+
+            for (String path : List.of("/v1/search", "/v1/watch")) {
+                assertThat(get(path + "?kind=bike-dock").statusCode()).isBetween(503, 504);
+            }
+        } finally {
+            frozen.stop(0);
+        }
+    }
+
     @Test
     void aHealthCheckByOptionsGetsTheStatusOfAGet() throws Exception {
         assertThat(ask("OPTIONS", server.url + "/readyz").statusCode()).isEqualTo(200);
@@ -252,6 +316,22 @@ class ProxyTest {
 
         assertThat(whole.refused()).extracting(BulkReport.RefusedLine::line).contains(701);
         assertThat(registered(1_000)).hasSize(999);
+    }
+
+    @Test
+    void oneSensorsReadingsPassTheProxysLimit() throws Exception {
+        stockNginx("client_max_body_size 16k;");
+        long firstMillis = System.currentTimeMillis() - 600_000;
+        List<PushedReading> readings = IntStream.range(0, 500)
+                .mapToObj(n -> PushedReading.of("d0", n % 9, firstMillis + 1_000L * n))
+                .toList();
+
+        try (var client = HarbingerClient.to("http://" + address).build()) {
+            BulkReport report =
+                    client.operator(server.token).pusher().push(readings).join();
+
+            assertThat(report.created() + report.unchanged()).isEqualTo(500);
+        }
     }
 
     @Test

@@ -64,9 +64,15 @@ public final class WatchEncoder {
                     status,
                     String.valueOf(reason.getMessage()),
                     reason.parameter());
-            put(out, utf8("event: end\ndata: " + Json.MAPPER.writeValueAsString(problem) + "\n"));
+            put(out, end(problem));
+            return;
         }
         put(out, END_OF_EVENT);
+    }
+
+    /** A whole {@code end} event. */
+    public static byte[] end(Problem problem) {
+        return utf8("event: end\ndata: " + Json.MAPPER.writeValueAsString(problem) + "\n\n");
     }
 
     /** An event as one line of JSON, whose first member is its name. */

@@ -49,6 +49,7 @@ abstract class Exchange {
     private @Nullable StreamContent stream;
 
     private boolean headOnly;
+    private boolean fromEventSource;
     private boolean endsAfterHead;
     private boolean handling;
     private boolean replied;
@@ -90,6 +91,7 @@ abstract class Exchange {
             if (route == null) {
                 return Cors.replyToOtherMethod(method, match);
             }
+            fromEventSource = EventSources.sent(route, headers);
             // Taken first, so that an answer from old data never bears a generation joined meanwhile.
             generation = front.guard().generation();
             String named = route.takesBody()
@@ -256,7 +258,8 @@ abstract class Exchange {
         request = null;
         deadline.restart(System.nanoTime());
         try {
-            Reply reply = memory.hold(made);
+            Reply held = memory.hold(made);
+            Reply reply = fromEventSource ? EventSources.retriable(held) : held;
             if (generation != null) {
                 reply.with(GENERATION, generation);
             }
