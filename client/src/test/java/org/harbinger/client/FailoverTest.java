@@ -107,14 +107,14 @@ class FailoverTest {
         }
     }
 
+    /** How often they are sent depends on time, so {@code CallTest} counts that on a virtual clock. */
     @Test
-    void whenEveryServerIsStuckMostQueriesAreSentOnlyOnce() throws IOException {
+    void whenEveryServerIsStuckEveryQueryIsGivenUp() throws IOException {
         try (HarbingerClient client = patient(Script.STUCK, Script.STUCK, Script.STUCK, Script.STUCK)) {
             Stream.generate(() -> client.search(QUERY.withWaitMillis(0)))
                     .limit(200)
                     .toList()
                     .forEach(answer -> assertRefused(answer, Refusal.Code.UNAVAILABLE));
-            assertThat(requests()).isLessThan(2 * 200);
         }
     }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Calls of one round to three made-up servers, on a virtual clock. */
+/** Calls to made-up servers, on a virtual clock. */
 @Tag("fast")
 class CallTest {
     private static final long MILLI = 1_000_000;
@@ -24,7 +24,7 @@ class CallTest {
     private long nowNanos;
     private long order;
     private final Caller caller = new Caller(() -> nowNanos, this::schedule, new Random(1));
-    private final List<Server> servers = List.of(new Server(), new Server(), new Server());
+    private final List<Server> servers = new ArrayList<>(List.of(new Server(), new Server(), new Server()));
     private final Latency latency = new Latency(40 * MILLI);
     private long waitMillis;
     private final List<Long> tookMillis = new ArrayList<>();
@@ -108,6 +108,26 @@ class CallTest {
         assertThat(tookMillis).hasSize(10);
     }
 
+    /** As the Java client calls. */
+    @Test
+    void whenEveryServerIsStuckMostCallsAreSentOnlyOnce() {
+        servers.add(new Server());
+        servers.forEach(server -> server.replyMillis = 60_000);
+        List<Refusal.Code> refusals = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            new Asking(i % servers.size(), new Call.Terms(Call.Repeats.ROUNDS, 0, latency, 5_000 * MILLI)) {
+                @Override
+                protected void failed(Refusal refusal) {
+                    refusals.add(refusal.code());
+                }
+            }.start(null);
+        }
+        runFor(6_000);
+
+        assertThat(refusals).hasSize(200).containsOnly(Refusal.Code.UNAVAILABLE);
+        assertThat(servers.stream().mapToInt(server -> server.asked).sum()).isBetween(200, 299);
+    }
+
     private void schedule(long delayNanos, Runnable work) {
         tasks.add(new Task(nowNanos + delayNanos, order++, work));
     }
@@ -118,7 +138,11 @@ class CallTest {
             int first = i % servers.size();
             schedule(i * MILLI, () -> new Asking(first).start(null));
         }
-        long endNanos = nowNanos + (calls + 1_000) * MILLI;
+        runFor(calls + 1_000);
+    }
+
+    private void runFor(int millis) {
+        long endNanos = nowNanos + millis * MILLI;
         while (!tasks.isEmpty() && tasks.peek().atNanos <= endNanos) {
             Task next = tasks.remove();
             nowNanos = next.atNanos;
@@ -153,12 +177,16 @@ class CallTest {
         }
     }
 
-    private final class Asking extends Call<Boolean, Server> {
+    private class Asking extends Call<Boolean, Server> {
         private final int first;
         private final long startNanos = nowNanos;
 
         Asking(int first) {
-            super(caller, new Terms(Repeats.ONE_ROUND, waitMillis * MILLI, latency, 4_000 * MILLI));
+            this(first, new Terms(Repeats.ONE_ROUND, waitMillis * MILLI, latency, 4_000 * MILLI));
+        }
+
+        Asking(int first, Terms terms) {
+            super(caller, terms);
             this.first = first;
         }
 
