@@ -27,6 +27,14 @@ public interface Content {
         return OptionalLong.empty();
     }
 
+    /** Whether its last piece is likely to have an expiry. */
+    default boolean mayExpire() {
+        return false;
+    }
+
+    /** Called before the first piece, so that the last can be made to outlast its sending. */
+    default void sendAt(ReaderPace pace) {}
+
     /** Whether the piece just made is the last, and may no longer be sent. */
     default boolean hasExpired() {
         OptionalLong expires = isDone() ? expiresNanos() : OptionalLong.empty();

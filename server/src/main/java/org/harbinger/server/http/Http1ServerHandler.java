@@ -160,6 +160,7 @@ final class Http1ServerHandler extends ChannelInboundHandlerAdapter {
             return;
         }
         if (lane.equals(front.reserve()) && part instanceof HttpRequest head && !front.mayUseReserve(head)) {
+            turn.calledBy(front.callerOf(head));
             moveTo(front.balancer().nextLane(), new Early(part, receipt));
             return;
         }

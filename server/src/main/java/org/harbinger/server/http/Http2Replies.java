@@ -41,6 +41,11 @@ final class Http2Replies {
     private final List<Outgoing> expiring = new ArrayList<>();
     private final Set<Outgoing> unsent = new LinkedHashSet<>();
     private int unsentBytes;
+    private boolean socketIsFull;
+
+    /** How long the last piece took to leave, of those that their own streams did not hold. */
+    private long lastWaitNanos;
+
     private boolean turnDue;
     private boolean expiryWatched;
 
@@ -126,6 +131,7 @@ final class Http2Replies {
 
     /** Call it after each flush, which may have used up some streams' windows. */
     void flushed() {
+        socketIsFull = Footprint.unsentBytes(context) > 0;
         if (unsentBytes >= MOST_UNSENT_BYTES) {
             List.copyOf(unsent).forEach(Outgoing::holdIfWindowIsShut);
             if (unsentBytes < MOST_UNSENT_BYTES && !waiting.isEmpty()) {
@@ -139,6 +145,7 @@ final class Http2Replies {
         private final Http2Stream stream;
         private final Content content;
         private final Runnable whenSent;
+        private final ReaderPace pace = new ReaderPace();
         private @Nullable Http2Headers head;
         private int pieceBytes;
 
@@ -148,6 +155,7 @@ final class Http2Replies {
             this.head = head;
             this.content = content;
             this.whenSent = whenSent;
+            content.sendAt(pace);
         }
 
         private boolean isWanted() {
@@ -186,7 +194,10 @@ final class Http2Replies {
             if (!isWanted()) {
                 return;
             }
+            notePace();
             ByteBuf piece = copyOfNextPiece();
+            long madeNanos = System.nanoTime();
+            ExpiryGuard.of(context.channel()).keepRoomFor(content);
             pieceBytes = piece.readableBytes();
             boolean last = content.isDone();
             boolean mayExpire = last && content.expiresNanos().isPresent();
@@ -208,7 +219,11 @@ final class Http2Replies {
                             last,
                             ExpiryGuard.of(context.channel()).promiseFor(content))
                     .addListener(done -> {
-                        if (!uncount()) {
+                        long waitedNanos = System.nanoTime() - madeNanos;
+                        pace.waited(waitedNanos);
+                        if (uncount()) {
+                            lastWaitNanos = waitedNanos;
+                        } else {
                             lane.unblocked(this);
                         }
                         if (mayExpire) {
@@ -230,6 +245,14 @@ final class Http2Replies {
             if (mayExpire && expiresNanos() - System.nanoTime() < URGENT_NANOS) {
                 context.channel().flush();
             }
+        }
+
+        /** A piece also waits behind those of the connection's other streams. */
+        private void notePace() {
+            if (socketIsFull) {
+                pace.waited(lastWaitNanos);
+            }
+            pace.setRoom(socketIsFull ? 0 : codec.encoder().flowController().windowSize(stream));
         }
 
         private ByteBuf copyOfNextPiece() {

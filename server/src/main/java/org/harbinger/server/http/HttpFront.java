@@ -70,7 +70,7 @@ public final class HttpFront implements AutoCloseable {
     private static final int CONNECTION_BYTES = 2 * Footprint.FREE_BYTES;
     private static final int TLS_CONNECTION_BYTES = 32 << 10;
     /** Left to itself the kernel would take a whole page, and hide a slow reader. */
-    private static final int SEND_BUFFER_BYTES = 192 << 10;
+    static final int SEND_BUFFER_BYTES = 192 << 10;
     /** Netty's would shrink to fit the last requests, and a slightly longer one would then take two reads and miss the cache. */
     private static final RecvByteBufAllocator READ_BUFFERS =
             new AdaptiveRecvByteBufAllocator(HeadCache.MOST_REQUEST_BYTES, HeadCache.MOST_REQUEST_BYTES, 64 << 10);
@@ -161,7 +161,7 @@ public final class HttpFront implements AutoCloseable {
                 .option(ChannelOption.SO_BACKLOG, 4096)
                 .childOption(ChannelOption.SO_SNDBUF, SEND_BUFFER_BYTES)
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
-                .handler(new ConnectionLimiter(channels, maxConnections))
+                .handler(new ConnectionLimiter(channels, maxConnections, reserve.loop()))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -181,9 +181,23 @@ public final class HttpFront implements AutoCloseable {
     private void accept(Channel channel, @Nullable SslContext tls) {
         channel.pipeline().addLast(new ExpiryGuard(channel));
         if (tls != null) {
-            channel.pipeline().addLast(tls.newHandler(channel.alloc(), handshakes));
+            channel.pipeline().addLast(tls.newHandler(channel.alloc(), step -> shakeHands(channel, step)));
         }
         channel.pipeline().addLast(new Footprint(channel, budget, newcomers), new Versions(this));
+    }
+
+    /** The steps of connections that have ended are dropped, so that a flood's backlog does not outlast it. */
+    private void shakeHands(Channel channel, Runnable step) {
+        Runnable heard = channel.attr(ConnectionLimiter.UNHEARD).get().beginWait(channel);
+        handshakes.execute(() -> {
+            try {
+                if (channel.isOpen()) {
+                    step.run();
+                }
+            } finally {
+                heard.run();
+            }
+        });
     }
 
     HttpLane reserve() {
@@ -192,7 +206,7 @@ public final class HttpFront implements AutoCloseable {
 
     boolean mayUseReserve(HttpRequest head) {
         try {
-            Route route = router.match(Url.parse(head.uri())).routeFor(head.method());
+            Route route = routeOf(head);
             if (route != null && route.access().isOperatorOnly()) {
                 guard.check(route.access(), head.headers());
                 return true;
@@ -201,6 +215,22 @@ public final class HttpFront implements AutoCloseable {
         } catch (Refusal refused) {
             return false;
         }
+    }
+
+    /** Whose a request will be once its loop gets to it. */
+    String callerOf(HttpRequest head) {
+        try {
+            Route route = routeOf(head);
+            return route == null || route.access() == Route.Access.ANYONE
+                    ? STRANGER
+                    : guard.identify(route.access(), head.headers());
+        } catch (Refusal refused) {
+            return STRANGER;
+        }
+    }
+
+    private @Nullable Route routeOf(HttpRequest head) {
+        return router.match(Url.parse(head.uri())).routeFor(head.method());
     }
 
     LoopBalancer balancer() {

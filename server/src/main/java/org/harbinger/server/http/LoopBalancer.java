@@ -50,9 +50,13 @@ final class LoopBalancer {
     static void move(Channel channel, HttpLane to, Runnable arrived) {
         // A client that has hung up its own side meanwhile still gets the replies that need no waiting.
         channel.config().setAutoRead(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        // However long the other loop takes, that is not the client's silence.
+        Turn turn = channel.attr(ConnectionLimiter.TURN).get();
+        turn.handlingBegan();
         channel.deregister()
                 .addListener(_ -> to.eventLoop().register(channel).addListener(registered -> {
                     if (registered.isSuccess()) {
+                        turn.handlingEnded();
                         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
                         arrived.run();
                         if (((DuplexChannel) channel).isInputShutdown()) {

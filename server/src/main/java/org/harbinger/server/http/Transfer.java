@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A piece is made only when the socket has taken the one before, and after every few the loop does its other work. So a
  * slow reader holds one piece and no thread, a huge answer delays a small one by one turn, and the last piece is fresh when it
- * leaves. If the reader is slow and that piece expires, the connection is reset, which also drops what the kernel holds.
+ * leaves. If the reader slows down and that piece expires, the connection is reset, which also drops what the kernel holds.
  * On a {@linkplain HttpLane#isCrowded crowded} loop a reply does not wait its turn, so it gives up its memory sooner.
  */
 final class Transfer implements HttpLane.Blocked {
@@ -38,6 +38,7 @@ final class Transfer implements HttpLane.Blocked {
     private final HttpLane lane;
     private final Content content;
     private final Runnable whenSent;
+    private final ReaderPace pace = new ReaderPace();
     private boolean chunked;
     private boolean headOnly;
     private int pieces;
@@ -58,6 +59,7 @@ final class Transfer implements HttpLane.Blocked {
         this.lane = lane;
         this.content = content;
         this.whenSent = whenSent;
+        content.sendAt(pace);
     }
 
     /** A reply of several pieces to a client that cannot take {@code chunks} is ended by closing the connection. */
@@ -91,6 +93,7 @@ final class Transfer implements HttpLane.Blocked {
     }
 
     private void write(Http1Encoder encoder, ByteBuf piece) {
+        ExpiryGuard.of(context.channel()).keepRoomFor(content);
         ChannelFuture written = writer.write(content, framed(encoder, piece));
         piece.release();
         boolean taken = written.isDone();
@@ -113,7 +116,9 @@ final class Transfer implements HttpLane.Blocked {
         lane.blocked(this);
         written.addListener(done -> {
             lane.unblocked(this);
-            blockedNanos += System.nanoTime() - fullSinceNanos;
+            long waitedNanos = System.nanoTime() - fullSinceNanos;
+            pace.waited(waitedNanos);
+            blockedNanos += waitedNanos;
             if (!isSlow()) {
                 readerCaughtUp();
             }

@@ -31,6 +31,11 @@ final class Turn {
         }
     }
 
+    /** False if it has named another caller since. */
+    boolean isStill(State earlier) {
+        return caller.equals(earlier.caller);
+    }
+
     State stateAt(long nowNanos) {
         return new State(caller, servers, Math.max(0, nowNanos - sinceNanos));
     }

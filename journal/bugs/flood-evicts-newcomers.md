@@ -1,0 +1,25 @@
+# A flood of connections got others' new connections closed unread
+
+**Found by** an independent check of overload, before 0.3.0. `lab/bugs/limits/floods_shut_out_others.py` shows it on a real server.
+
+**How it showed.** A server on one core took 4,096 connections, and two processes dialled it without end. The operator, a health check and a modest app were reset on new connections, although their requests had arrived.
+
+**Cause.** At its limit a server closes the connections of the caller that has most. All that had not been read were one caller, the flood's. So were those that had been read, and were on their way to a busy loop.
+The server's own delay also counted as their silence.
+
+**Fix.** No connection is closed while it waits for the server's first look or for a step of its handshake (`UnheardConnections`). Its caller is named before it moves to another loop, and the move counts as the server's turn.
+Past half of its limit, the server accepts at most 64 connections ahead of those that it has looked at. Handshakes of connections that have ended are dropped.
+
+| Flood | Before: answered, reset, no reply in 10 s | After |
+|---|---|---|
+| Silent connections | 14, 1, 1 | 14, 0, 1 |
+| Connections with a search each | 9, 11, 0 | 15, 0, 1 |
+| 1,000 connections full of pipelined searches | 221, 0, 0 | 224, 0, 0 |
+
+Each is one run on a busy machine. Two seconds after each flood, the server answered the flooding app again.
+
+**Test.** `ConnectionFloodTest`. Both cases fail without the fix. No test floods with handshakes.
+
+**Left.** The script still fails, by its requests with no reply. Its two cores dial faster than the server's one can accept, so the kernel's queue overflows, and drops attempts to connect whoever makes them.
+A client then repeats its attempt after growing pauses. The server cannot tell whose an attempt is before it has accepted it.
+Closing the busiest host's newcomers unread would raise the rate at which this begins. But behind a proxy that host is everybody's, so it would bring this bug back. It was not built.
