@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
@@ -142,6 +143,109 @@ class GbfsFeedTest {
         assertThat(fetched).containsOnlyOnce("station_information");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"nothing", "a gap", "a restart"})
+    void aCorrectionAndAReopeningKeepTheirDatesAfter(String event) throws Exception {
+        long reported = feedSeconds - 600;
+        publishStations("station_information", 86_400, place(1, ""), place(2, ""));
+        publishStations("station_status", 60, status(1, 12, true, reported), status(2, 12, false, reported));
+        FeedFollower follower = follower("station_status");
+        follower.round();
+        if (event.equals("a gap")) {
+            publishStations("station_status", 60);
+            follower.round();
+        }
+
+        publishStations("station_status", 60, status(1, 0, true, reported), status(2, 12, true, reported));
+        (event.equals("a restart") ? follower("station_status") : follower).round();
+
+        assertThat(state("p1").reading().value()).isZero();
+        assertThat(state("p2").reading().value()).isEqualTo(12);
+        assertThat(state("p2").answeredOutOfService()).isFalse();
+        assertThat(List.of("p1", "p2"))
+                .map(id -> state(id).reading().takenAt())
+                .containsOnly(Instant.ofEpochSecond(reported));
+        assertThat(warnings).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{}",
+                "{'station_id': 1, 'lat': 0, 'lon': 0}",
+                "{'station_id': 1, 'lat': 48.8, 'lon': 2.3}, {'station_id': 1}"
+            })
+    void aRegisteredStationKeepsItsCountsWhateverBecomesOfItsDescription(String entries) throws Exception {
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 12, true));
+        follower("station_status").round();
+
+        publishStations("station_information", 86_400, entries);
+        publishStations("station_status", 60, status(1, 0, true), "{'station_id': '\\u0001'}");
+        follower("station_status").round();
+
+        assertThat(state("p1").reading().value()).isZero();
+    }
+
+    @Test
+    void twoRegionsALongNameAndAValetCostNoCount() throws Exception {
+        publishStations(
+                "station_information",
+                60,
+                place(1, ", 'region_id': 'a'"),
+                place(1, ", 'region_id': 'b'"),
+                place(2, ", 'name': '" + "駅".repeat(90) + "'"),
+                place(3, ", 'capacity': 10, 'is_valet_station': true"));
+        publishStations("station_status", 60, status(1, 64, true), status(2, 64, true), status(3, 64, true));
+
+        follower("station_status").round();
+
+        assertThat(List.of("p1", "p2", "p3"))
+                .map(id -> state(id).reading().value())
+                .containsOnly(64.0);
+    }
+
+    @Test
+    void anIdThatAnotherFeedTakesAfterItWasLookedUpIsLeftAlone() throws Exception {
+        server.operator.putGateways(List.of(Gateway.pushOnly("rival"))).join();
+        server.operator
+                .putSensor(Sensor.of("p1", "bike-dock", "rival", 48.803, 2.3))
+                .join();
+        Sensor rivals = Sensor.of("p2", "bike-dock", "rival", 48.803, 2.3);
+        publishStations("station_information", 60, place(1, ""), place(2, ""));
+        publishStations("station_status", 60, status(1, 7, true), status(2, 7, true));
+
+        // The warning about the first station comes between the look-up and the write.
+        follower("station_status", _ -> server.operator.putSensor(rivals).join())
+                .round();
+
+        assertThat(state("p2").sensor()).isEqualTo(rivals);
+        assertThat(state("p2").reading()).isNull();
+    }
+
+    @Test
+    void aNewStationDoesNotCutShortARetryAfterThatIsADate() throws Exception {
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 7, true));
+        FeedFollower follower = follower("station_status");
+        follower.round();
+        publisher.createContext("/station_information", exchange -> {
+            try (exchange) {
+                fetched.add("refused");
+                exchange.getResponseHeaders().set("Retry-After", "Fri, 01 Jan 2100 00:00:00 GMT");
+                exchange.sendResponseHeaders(429, -1);
+            }
+        });
+
+        for (int id = 2; id <= 3; id++) {
+            publishStations("station_status", 60, status(1, id, true), status(id, 7, true));
+            follower.round();
+        }
+
+        assertThat(fetched).containsOnlyOnce("refused");
+        assertThat(state("p1").reading().value()).isEqualTo(3);
+    }
+
     @Test
     void whatIsNoFeedOfStationsIsNamed() {
         files.put("page", "<html>");
@@ -154,13 +258,17 @@ class GbfsFeedTest {
     }
 
     private FeedFollower follower(String file) throws IOException {
+        return follower(file, warnings::add);
+    }
+
+    private FeedFollower follower(String file, Consumer<String> log) throws IOException {
         URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/" + file);
         return new FeedFollower(
                 new FeedClient(url, List.of(), TlsFiles.NONE),
                 new StationRegistrar(server.operator, "paris", "bike-dock"),
                 "p",
                 null,
-                new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, warnings::add),
+                new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, log),
                 RealHost.CLOCK);
     }
 
@@ -168,9 +276,17 @@ class GbfsFeedTest {
         return server.operator.sensor(id).join();
     }
 
+    private static String place(int id, String more) {
+        return "{'station_id': %d, 'lat': 48.8, 'lon': 2.3%s}".formatted(id, more);
+    }
+
     private String status(int id, int bikes, boolean renting) {
+        return status(id, bikes, renting, feedSeconds);
+    }
+
+    private static String status(int id, int bikes, boolean renting, long reported) {
         return "{'station_id': %d, 'num_bikes_available': %d, 'is_renting': %b, 'last_reported': %d}"
-                .formatted(id, bikes, renting, feedSeconds);
+                .formatted(id, bikes, renting, reported);
     }
 
     private void publishStations(String file, int ttl, String... stations) {

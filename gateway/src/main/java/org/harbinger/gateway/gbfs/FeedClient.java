@@ -1,5 +1,6 @@
 package org.harbinger.gateway.gbfs;
 
+import io.netty.handler.codec.DateFormatter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,8 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,13 +26,9 @@ import javax.net.ssl.SSLHandshakeException;
 import org.harbinger.api.Release;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Fetches the files of one feed over HTTP. */
 public final class FeedClient {
-    /** Enough for about 200,000 stations. */
     private static final int MOST_BYTES = 64 << 20;
 
     private static final int TIMEOUT_SECONDS = 30;
@@ -70,7 +69,7 @@ public final class FeedClient {
             HttpResponse<byte[]> response = get(target);
             Optional<String> location = response.headers().firstValue("Location");
             if (response.statusCode() / 100 != 3 || location.isEmpty()) {
-                return new FeedFile(target, bodyOf(response));
+                return FeedFile.parse(target, bodyOf(response));
             }
             try {
                 target = target.resolve(location.get());
@@ -114,7 +113,7 @@ public final class FeedClient {
         }
     }
 
-    private static JsonNode bodyOf(HttpResponse<byte[]> response) throws FeedException {
+    private static byte[] bodyOf(HttpResponse<byte[]> response) throws FeedException {
         URI url = response.uri();
         int status = response.statusCode();
         if (status != 200) {
@@ -134,17 +133,24 @@ public final class FeedClient {
         if (body.length > MOST_BYTES) {
             throw new FeedException(url, "has over " + (MOST_BYTES >> 20) + " MiB");
         }
-        try {
-            return JsonMapper.shared().readTree(body);
-        } catch (JacksonException e) {
-            throw new FeedException(url, "is not whole JSON: " + e.getOriginalMessage());
-        }
+        return body;
     }
 
+    /** A date counts from the reply's own, since the two clocks may differ. */
     private static Duration retryAfter(HttpResponse<?> response) {
-        String seconds = response.headers().firstValue("Retry-After").orElse("");
-        return Duration.ofSeconds(
-                seconds.matches("\\d{1,9}") ? Math.min(Integer.parseInt(seconds), LONGEST_RETRY_AFTER_SECONDS) : 0);
+        String given = response.headers().firstValue("Retry-After").orElse("");
+        Instant sent = response.headers()
+                .firstValue("Date")
+                .flatMap(FeedClient::httpDate)
+                .orElseGet(Instant::now);
+        long seconds = given.matches("\\d{1,18}")
+                ? Long.parseLong(given)
+                : Duration.between(sent, httpDate(given).orElse(sent)).toSeconds();
+        return Duration.ofSeconds(Math.clamp(seconds, 0, LONGEST_RETRY_AFTER_SECONDS));
+    }
+
+    private static Optional<Instant> httpDate(String text) {
+        return Optional.ofNullable(DateFormatter.parseHttpDate(text)).map(Date::toInstant);
     }
 
     private static boolean isWeb(URI url) {

@@ -2,19 +2,29 @@ package org.harbinger.gateway.gbfs;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.harbinger.gateway.JsonValues;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
-/** One file of a GBFS feed, of version 1, 2 or 3. */
-record FeedFile(URI url, JsonNode root) {
+/**
+ * One file of a GBFS feed, of version 1, 2 or 3.
+ *
+ * @param root the few other members that are used, with each list of links under {@code feeds}
+ */
+record FeedFile(URI url, JsonNode root, List<Entry> entries) {
     static final String STATUS = "station_status";
     static final String INFORMATION = "station_information";
 
@@ -22,6 +32,50 @@ record FeedFile(URI url, JsonNode root) {
     private static final Duration WITHOUT_TTL = Duration.ofSeconds(10);
 
     private static final Duration LONGEST_TTL = Duration.ofDays(1);
+
+    /** This many fit the heap that the manual gives a gateway. */
+    private static final int MOST_STATIONS = 150_000;
+
+    /** {@code id} is empty if it has none. */
+    record Entry(String id, Station station) {}
+
+    /** Reads one station at a time, since a tree of the whole file takes several times its bytes. */
+    static FeedFile parse(URI url, byte[] body) throws FeedException {
+        ObjectNode root = JsonMapper.shared().createObjectNode();
+        List<Entry> entries = new ArrayList<>();
+        try (JsonParser json = JsonMapper.shared().createParser(body)) {
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token != JsonToken.PROPERTY_NAME) {
+                    continue;
+                }
+                String path = json.streamReadContext().pathAsPointer().toString();
+                JsonToken first = json.nextToken();
+                if (path.equals("/data/stations") && first == JsonToken.START_ARRAY) {
+                    root.withObjectProperty("data").putArray("stations");
+                    readEntries(url, json, entries);
+                } else if (path.equals("/ttl") || path.equals("/last_updated")) {
+                    root.set(path.substring(1), json.<JsonNode>readValueAsTree());
+                } else if (path.matches("/data(/[^/]*)?/feeds")) {
+                    root.withArrayProperty("feeds").add(json.<JsonNode>readValueAsTree());
+                } else if (first != JsonToken.START_OBJECT || !path.matches("/data(/[^/]*)?")) {
+                    json.skipChildren();
+                }
+            }
+        } catch (JacksonException e) {
+            throw new FeedException(url, "is not whole JSON: " + e.getOriginalMessage());
+        }
+        return new FeedFile(url, root, entries);
+    }
+
+    private static void readEntries(URI url, JsonParser json, List<Entry> entries) throws FeedException {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+            if (entries.size() == MOST_STATIONS) {
+                throw new FeedException(url, "has over " + MOST_STATIONS + " stations");
+            }
+            JsonNode entry = json.readValueAsTree();
+            entries.add(new Entry(JsonValues.id(entry.path("station_id")), Station.of(entry)));
+        }
+    }
 
     Duration ttl() {
         double seconds = JsonValues.number(root.path("ttl"));
@@ -39,16 +93,17 @@ record FeedFile(URI url, JsonNode root) {
     }
 
     /** The stations by id. {@code problems} is told the name and flaw of each that is left out. */
-    Map<String, JsonNode> stations(BiConsumer<String, String> problems) throws FeedException {
+    Map<String, Station> stations(BiConsumer<String, String> problems) throws FeedException {
         if (!hasStations()) {
             throw new FeedException(url, "has no list at data.stations");
         }
-        Map<String, JsonNode> stations = new LinkedHashMap<>();
+        Map<String, Station> stations = new LinkedHashMap<>();
         Set<String> ambiguous = new HashSet<>();
         int number = 0;
-        for (JsonNode station : root.at("/data/stations")) {
+        for (Entry entry : entries) {
             number++;
-            String id = JsonValues.id(station.path("station_id"));
+            String id = entry.id;
+            Station station = entry.station;
             if (id.isEmpty()) {
                 problems.accept("Entry " + number + " of " + FeedException.shown(url), "has no station_id");
             } else if (!stations.computeIfAbsent(id, _ -> station).equals(station) && ambiguous.add(id)) {
@@ -61,9 +116,9 @@ record FeedFile(URI url, JsonNode root) {
 
     /** Where a {@code gbfs.json} has the file of that name. Before version 3 it has a list for each language, and the first is taken. */
     Optional<URI> link(String name) throws FeedException {
-        JsonNode data = root.path("data");
-        Optional<String> link = Stream.concat(Stream.of(data), data.valueStream())
-                .flatMap(holder -> holder.path("feeds").valueStream())
+        Optional<String> link = root.path("feeds")
+                .valueStream()
+                .flatMap(JsonNode::valueStream)
                 .filter(feed ->
                         JsonValues.id(feed.path("name")).replace(".json", "").equals(name))
                 .map(feed -> JsonValues.id(feed.path("url")).strip())

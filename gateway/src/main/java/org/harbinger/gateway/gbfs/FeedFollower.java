@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /** Follows one feed. It fetches each of its files once for each {@code ttl}, and passes on what they say. For one thread. */
 public final class FeedFollower {
@@ -41,8 +41,14 @@ public final class FeedFollower {
     private Duration statusTtl = FIRST_RETRY_PAUSE;
     private Set<String> lastStations = Set.of();
     private Set<String> registered = Set.of();
-    private Map<String, JsonNode> described = Map.of();
     private long informationDueNanos;
+
+    /** Until then the publisher has asked not to be asked for {@code station_information}. */
+    private long informationAllowedNanos;
+
+    /** How soon that file is fetched again while it lacks a station. It doubles, since some feeds always do. */
+    private Duration gapPause = RETRY_PAUSE;
+
     private long recheckDueNanos;
     private boolean hasWorked;
 
@@ -64,6 +70,7 @@ public final class FeedFollower {
         this.uploader = uploader;
         this.clock = clock;
         this.informationDueNanos = clock.monotonicNanos();
+        this.informationAllowedNanos = informationDueNanos;
         this.recheckDueNanos = informationDueNanos;
     }
 
@@ -106,12 +113,9 @@ public final class FeedFollower {
         long fetchedNanos = clock.monotonicNanos();
         long fetchedMillis = clock.wallMillis();
         statusTtl = Objects.requireNonNullElse(chosenTtl, status.ttl());
-        Map<String, JsonNode> stations = status.stations(uploader::refuse);
-        if (registrar != null
-                && (clock.monotonicNanos() - informationDueNanos >= 0 || hasNewStation(stations.keySet()))) {
+        Map<String, Station> stations = status.stations(uploader::refuse);
+        if (registrar != null) {
             register(registrar, links.information, stations.keySet());
-        } else if (registrar != null && clock.monotonicNanos() - recheckDueNanos >= 0) {
-            recheck(registrar);
         }
         lastStations = Set.copyOf(stations.keySet());
         uploader.save(readings.read(
@@ -129,39 +133,62 @@ public final class FeedFollower {
         return stations.stream().anyMatch(id -> !registered.contains(id) && !lastStations.contains(id));
     }
 
-    /** Once the feed has worked, a failure here must not hold up the readings of the stations that are registered. */
-    private void register(StationRegistrar registrar, URI url, Set<String> withStatus)
+    /** The cluster changes while the feed does not: a refusal may pass, and a restore may lose a station. */
+    private void register(StationRegistrar registrar, URI information, Set<String> withStatus)
             throws FeedException, InterruptedException {
-        Duration pause = RETRY_PAUSE;
+        boolean hasNew = hasNewStation(withStatus);
+        if (hasNew) {
+            gapPause = RETRY_PAUSE;
+            informationDueNanos = informationAllowedNanos;
+        }
+        if (clock.monotonicNanos() - informationDueNanos >= 0) {
+            Duration pause = describe(registrar, information, withStatus);
+            informationDueNanos = clock.monotonicNanos() + pause.toNanos();
+        } else if (!hasNew && clock.monotonicNanos() - recheckDueNanos < 0) {
+            return;
+        } else {
+            recheckDueNanos = clock.monotonicNanos() + RETRY_PAUSE.toNanos();
+        }
         try {
-            FeedFile information = client.fetch(url);
-            Map<String, JsonNode> stations = information.stations(uploader::refuse);
             if (!hasWorked) {
                 registrar.prepare();
             }
-            described = stations;
-            registered = registrar.register(stations, idPrefix, uploader::refuse);
-            List<String> unlisted =
-                    withStatus.stream().filter(id -> !stations.containsKey(id)).toList();
-            unlisted.forEach(id -> uploader.refuse("Station " + id, "is not in " + FeedFile.INFORMATION));
-            pause = information.ttl();
-        } catch (FeedException | CompletionException failure) {
-            if (!hasWorked) {
-                throw failure;
-            }
-            LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
+            registered = registrar.register(withStatus, idPrefix, uploader::refuse);
+        } catch (CompletionException failure) {
+            carryOnAfter(failure);
         }
-        informationDueNanos = clock.monotonicNanos() + pause.toNanos();
     }
 
-    /** The cluster changes while the feed does not: a refusal may pass, and a restore may lose a station. This fetches nothing. */
-    private void recheck(StationRegistrar registrar) {
+    /** Fetches {@code station_information}, and gives the time until that is due again. */
+    private Duration describe(StationRegistrar registrar, URI url, Set<String> withStatus)
+            throws FeedException, InterruptedException {
         try {
-            registered = registrar.register(described, idPrefix, uploader::refuse);
-        } catch (CompletionException failure) {
-            LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
+            FeedFile information = client.fetch(url);
+            Map<String, Station> stations = information.stations(uploader::refuse);
+            registrar.describe(stations, withStatus, idPrefix, uploader::refuse);
+            Set<String> unlisted = new TreeSet<>(withStatus);
+            information.entries().forEach(entry -> unlisted.remove(entry.id()));
+            unlisted.forEach(id -> uploader.refuse("Station " + id, "is not in " + FeedFile.INFORMATION));
+            if (registrar.describesAll(withStatus)) {
+                return information.ttl();
+            }
+            Duration pause = Collections.min(List.of(gapPause, information.ttl()));
+            gapPause = pause.multipliedBy(2);
+            return pause;
+        } catch (FeedException failure) {
+            carryOnAfter(failure);
+            informationAllowedNanos =
+                    clock.monotonicNanos() + failure.retryAfter().toNanos();
+            return Collections.max(List.of(RETRY_PAUSE, failure.retryAfter()));
         }
-        recheckDueNanos = clock.monotonicNanos() + RETRY_PAUSE.toNanos();
+    }
+
+    /** Once the feed has worked, such a failure must not hold up the readings of the stations that are registered. */
+    private <E extends Exception> void carryOnAfter(E failure) throws E {
+        if (!hasWorked) {
+            throw failure;
+        }
+        LOG.warn("Cannot bring the stations up to date: {}", failure.getMessage());
     }
 
     /** The operator may have named {@code gbfs.json}, or either of the two files, which then lie side by side. */

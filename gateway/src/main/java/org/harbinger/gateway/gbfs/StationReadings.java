@@ -19,6 +19,8 @@ import tools.jackson.databind.JsonNode;
 /**
  * Turns each copy of {@code station_status} into readings. They are dated by the feed and never by the fetch, so a
  * frozen feed or a silent station grows old, however often it is fetched.
+ *
+ * <p>Each copy states every station again, as of that copy. The cluster keeps the latest statement, so nothing here must outlast a restart.
  */
 final class StationReadings {
     /** A publisher's clock may be this far ahead. More is likely a wrong time zone, which would make old counts look fresh. */
@@ -50,6 +52,13 @@ final class StationReadings {
     private final Map<String, Long> misdatedReports = new HashMap<>();
 
     private long misdatedMillis;
+    private long lastUpdatedMillis;
+
+    /** The reports in the last copy that were later than its {@code last_updated}. */
+    private Map<String, Long> reportsAfterUpdate = Map.of();
+
+    /** The newest report that has come while {@code last_updated} stood still. */
+    private long provenMillis;
 
     /**
      * A station that has not changed gives the same reading again. That is harmless, and mends a cluster that lost it to a restore.
@@ -59,14 +68,18 @@ final class StationReadings {
      */
     List<Uploader.Entry> read(
             FeedFile status,
-            Map<String, JsonNode> stations,
+            Map<String, Station> stations,
             Function<String, @Nullable String> sensorOf,
             long nowMillis,
             BiConsumer<String, String> problems)
             throws FeedException {
-        long updatedMillis = updatedMillis(status, stations.values(), nowMillis);
+        long statedMillis = updatedMillis(status, stations.values(), nowMillis);
         noteMisdatedReports(stations, nowMillis);
         requireReportsInZone(status, stations, nowMillis);
+        long updatedMillis = copyMillis(statedMillis, stations, nowMillis, problems);
+        long latestMillis = Math.min(updatedMillis, nowMillis);
+        // Of two copies with one time, the one that was fetched later wins.
+        long asOfMillis = latestMillis + (nowMillis - latestMillis) / 1000;
         lastSent.keySet().retainAll(stations.keySet());
         List<Uploader.Entry> entries = new ArrayList<>();
         stations.forEach((id, station) -> {
@@ -83,10 +96,10 @@ final class StationReadings {
                 if (reportMillis < lastReportMillis) {
                     return; // A new copy may come from a backend that lags.
                 }
-                long dateMillis = dateOf(statement, last, Math.min(updatedMillis, nowMillis));
+                long dateMillis = dateOf(statement, last, latestMillis);
                 lastSent.put(id, new Sent(statement, dateMillis, updatedMillis, reportMillis));
-                entries.add(
-                        new Uploader.Entry(new PushedReading(sensor, statement.value, dateMillis), "Station " + id));
+                entries.add(new Uploader.Entry(
+                        new PushedReading(sensor, statement.value, dateMillis).asOf(asOfMillis), "Station " + id));
             } catch (Unusable why) {
                 problems.accept("Station " + id, why.getMessage());
             } catch (Refusal why) {
@@ -97,7 +110,7 @@ final class StationReadings {
     }
 
     /** Some large feeds lack {@code last_updated}. Their newest report stands in for it. */
-    private long updatedMillis(FeedFile status, Collection<JsonNode> stations, long nowMillis) throws FeedException {
+    private long updatedMillis(FeedFile status, Collection<Station> stations, long nowMillis) throws FeedException {
         long millis = status.lastUpdatedMillis()
                 .orElseGet(() -> stations.stream()
                         .flatMapToLong(station -> reportedMillis(station).stream())
@@ -117,7 +130,35 @@ final class StationReadings {
         return millis;
     }
 
-    private void noteMisdatedReports(Map<String, JsonNode> stations, long nowMillis) {
+    /** When a copy was made. A {@code last_updated} that stands still while reports come in is wrong, and those stand in for it. */
+    private long copyMillis(
+            long statedMillis, Map<String, Station> stations, long nowMillis, BiConsumer<String, String> problems) {
+        Map<String, Long> reports = new HashMap<>();
+        stations.forEach((id, station) -> reportedMillis(station).stream()
+                .filter(millis -> millis > statedMillis)
+                .forEach(millis -> reports.put(id, millis)));
+        long newestMillis = 0;
+        for (Map.Entry<String, Long> report : reports.entrySet()) {
+            if (!isMisdated(report.getKey(), report.getValue(), nowMillis)) {
+                newestMillis = Math.max(newestMillis, report.getValue());
+                if (statedMillis == lastUpdatedMillis
+                        && !reportsAfterUpdate.entrySet().contains(report)) {
+                    provenMillis = Math.max(provenMillis, report.getValue());
+                }
+            }
+        }
+        lastUpdatedMillis = statedMillis;
+        reportsAfterUpdate = reports;
+        long millis = Math.max(statedMillis, Math.min(provenMillis, newestMillis));
+        if (newestMillis > millis + FEED_LAG_MILLIS) {
+            problems.accept(
+                    FeedFile.STATUS,
+                    "has a last_updated over five minutes before a last_reported, so such counts are dated by last_updated");
+        }
+        return millis;
+    }
+
+    private void noteMisdatedReports(Map<String, Station> stations, long nowMillis) {
         misdatedReports.keySet().retainAll(stations.keySet());
         stations.forEach((id, station) -> {
             long millis = reportedMillis(station).orElse(0);
@@ -135,11 +176,11 @@ final class StationReadings {
      * In a zone east of the true one, live stations report from the future, and those that look current have been silent for hours. A
      * quiet station that has given a reading counts against that, so that a few wrong clocks are no majority at night.
      */
-    private void requireReportsInZone(FeedFile status, Map<String, JsonNode> stations, long nowMillis)
+    private void requireReportsInZone(FeedFile status, Map<String, Station> stations, long nowMillis)
             throws FeedException {
         int future = 0;
         int plausible = 0;
-        for (Map.Entry<String, JsonNode> station : stations.entrySet()) {
+        for (Map.Entry<String, Station> station : stations.entrySet()) {
             String id = station.getKey();
             long millis = reportedMillis(station.getValue()).orElse(0);
             if (millis > nowMillis + SKEW_MILLIS && millis <= nowMillis + MOST_ZONE_MILLIS) {
@@ -157,11 +198,13 @@ final class StationReadings {
     }
 
     /** A closure is the publisher's statement, and holds as of the file. A closed station itself has often been silent for weeks. */
-    private Statement statementOf(String id, JsonNode station, long updatedMillis, long nowMillis) throws Unusable {
+    private Statement statementOf(String id, Station station, long updatedMillis, long nowMillis) throws Unusable {
         if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
             return new Statement(Double.NaN, updatedMillis);
         }
-        String count = station.has("num_vehicles_available") ? "num_vehicles_available" : "num_bikes_available";
+        String count = station.path("num_vehicles_available").isMissingNode()
+                ? "num_bikes_available"
+                : "num_vehicles_available";
         double value = JsonValues.number(station.path(count));
         if (!Double.isFinite(value)) {
             throw new Unusable("has no number in " + count);
@@ -174,23 +217,17 @@ final class StationReadings {
         return new Statement(value, reportedMillis);
     }
 
-    /**
-     * A publisher can reopen a station, or take a reserved bike off its count, with no new report from it. The cluster would keep the
-     * earlier statement, so the new one is dated just after that, if this makes it no more than a feed's usual lag younger.
-     */
+    /** No later than its copy. A repeat keeps its date, unless a wrong {@code last_updated} had held that far back. */
     private static long dateOf(Statement statement, @Nullable Sent last, long latestMillis) {
-        long millis = Math.min(statement.statedMillis, latestMillis);
-        if (last == null) {
-            return millis;
-        }
-        if (last.statement.equals(statement)) {
-            return last.dateMillis;
-        }
-        return last.dateMillis - millis <= FEED_LAG_MILLIS ? Math.max(millis, last.dateMillis + 1) : millis;
+        return last != null
+                        && last.statement.equals(statement)
+                        && statement.statedMillis - last.dateMillis <= FEED_LAG_MILLIS
+                ? last.dateMillis
+                : Math.min(statement.statedMillis, latestMillis);
     }
 
     /** Version 1 has 1 and 0, and some publishers quote their flags or leave them out. */
-    private static boolean isOn(JsonNode station, String name) throws Unusable {
+    private static boolean isOn(Station station, String name) throws Unusable {
         JsonNode member = station.path(name);
         return switch (member.isString() ? member.stringValue() : member.toString()) {
             case "true", "1" -> true;
@@ -200,7 +237,7 @@ final class StationReadings {
         };
     }
 
-    private static OptionalLong reportedMillis(JsonNode station) {
+    private static OptionalLong reportedMillis(Station station) {
         return JsonValues.unixMillis(station.path("last_reported"));
     }
 }

@@ -5,19 +5,26 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.wire.BulkReport;
+import org.harbinger.wire.SensorState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Keeps a feed's stations registered. It changes only the sensors of its own gateway, and only their name, place and capacity. Two
@@ -30,6 +37,12 @@ public final class StationRegistrar {
     private static final double SAME_PLACE_METERS = 50;
 
     private static final int BATCH_STATIONS = 5_000;
+
+    /** How many new stations are registered at once, each in a request of its own. */
+    private static final int PARALLEL_CREATIONS = 64;
+
+    /** The last usable description of each station that either file still has. */
+    private final Map<String, SensorDraft> described = new HashMap<>();
 
     private final Operator operator;
     private final String gateway;
@@ -52,75 +65,146 @@ public final class StationRegistrar {
         }
     }
 
+    /** Takes a copy of {@code station_information}. A station that it lacks or spoils keeps its last description while it has a status. */
+    void describe(
+            Map<String, Station> stations,
+            Set<String> withStatus,
+            String idPrefix,
+            BiConsumer<String, String> problems) {
+        described.keySet().removeIf(id -> !stations.containsKey(id) && !withStatus.contains(id));
+        stations.forEach((id, station) -> {
+            try {
+                described.put(
+                        id,
+                        named(draftOf(idPrefix + id, station), station, why -> problems.accept("Station " + id, why)));
+            } catch (Refusal why) {
+                problems.accept("Station " + id, "cannot be registered or changed: " + why.getMessage());
+            }
+        });
+    }
+
+    boolean describesAll(Set<String> ids) {
+        return described.keySet().containsAll(ids);
+    }
+
     /**
-     * Registers what is new or has changed, and gives the ids of the stations whose sensors may be pushed to.
+     * Registers what is new or has changed, and gives the ids of the stations whose sensors may be pushed to. The cluster decides that, so
+     * this gateway's sensor needs no description.
      *
      * @throws CompletionException if the cluster does not answer
      */
-    Set<String> register(Map<String, JsonNode> stations, String idPrefix, BiConsumer<String, String> problems) {
-        List<SensorDraft> drafts = new ArrayList<>();
-        stations.forEach((id, station) -> {
-            try {
-                drafts.add(draftOf(idPrefix + id, station));
-            } catch (Refusal why) {
-                problems.accept("Station " + id, "cannot be registered: " + why.getMessage());
-            }
-        });
+    Set<String> register(Set<String> withStatus, String idPrefix, BiConsumer<String, String> problems) {
+        List<String> ids = Stream.concat(
+                        described.keySet().stream(),
+                        withStatus.stream().filter(id -> !described.containsKey(id) && isId(idPrefix + id)))
+                .toList();
         Set<String> usable = new HashSet<>();
-        drafts.forEach(draft -> usable.add(draft.id().substring(idPrefix.length())));
-        for (int from = 0; from < drafts.size(); from += BATCH_STATIONS) {
-            register(drafts.subList(from, Math.min(drafts.size(), from + BATCH_STATIONS)), (sensor, why) -> {
-                String id = sensor.substring(idPrefix.length());
-                usable.remove(id);
-                problems.accept("Station " + id, "cannot be registered: " + why);
-            });
+        for (int from = 0; from < ids.size(); from += BATCH_STATIONS) {
+            Map<String, @Nullable SensorDraft> drafts = new HashMap<>();
+            ids.subList(from, Math.min(ids.size(), from + BATCH_STATIONS))
+                    .forEach(id -> drafts.put(idPrefix + id, described.get(id)));
+            register(
+                            drafts,
+                            (sensor, why) -> problems.accept(
+                                    "Station " + sensor.substring(idPrefix.length()),
+                                    "cannot be registered or changed: " + why))
+                    .forEach(sensor -> usable.add(sensor.substring(idPrefix.length())));
         }
         return usable;
     }
 
-    private void register(List<SensorDraft> drafts, BiConsumer<String, String> refusals) {
-        Map<String, Sensor> registered = new HashMap<>();
-        operator.sensors(drafts.stream().map(SensorDraft::id).toList(), false)
-                .join()
-                .forEach(state -> registered.put(state.sensor().id(), state.sensor()));
-        List<SensorDraft> writes = new ArrayList<>();
-        for (SensorDraft draft : drafts) {
-            Sensor old = registered.get(draft.id());
-            if (old == null) {
-                writes.add(neverContacted(draft));
-            } else if (!draft.couldBe(old)
-                    || (!old.gateway().equals(gateway) && draft.metersFrom(old) > SAME_PLACE_METERS)) {
+    /** The same, by the ids of sensors. */
+    private Set<String> register(Map<String, @Nullable SensorDraft> drafts, BiConsumer<String, String> refusals) {
+        Set<String> usable = new HashSet<>();
+        List<SensorDraft> changes = new ArrayList<>();
+        for (SensorState state :
+                operator.sensors(List.copyOf(drafts.keySet()), false).join()) {
+            Sensor old = state.sensor();
+            SensorDraft draft = drafts.remove(old.id());
+            boolean isOwn = old.gateway().equals(gateway) && old.kind().equals(kind);
+            if (draft != null && (!draft.couldBe(old) || (!isOwn && draft.metersFrom(old) > SAME_PLACE_METERS))) {
                 refusals.accept(
                         draft.id(),
                         "its id is that of a %s %.0f m away; give this feed an --id-prefix, or remove that sensor if the station has moved"
                                 .formatted(old.kind(), draft.metersFrom(old)));
-            } else if (old.gateway().equals(gateway) && !draft.over(old).equals(old)) {
-                writes.add(draft);
+            } else if (draft != null || isOwn) {
+                usable.add(old.id());
+                if (draft != null && isOwn && !draft.over(old).equals(old)) {
+                    changes.add(draft);
+                }
             }
         }
-        if (!writes.isEmpty()) {
-            BulkReport report = operator.putSensors(writes, false).join();
+        if (!changes.isEmpty()) {
+            BulkReport report = operator.putSensors(changes, false).join();
             report.refused()
-                    .forEach(line -> refusals.accept(writes.get(line.line() - 1).id(), line.detail()));
-            LOG.info("Registered {} new stations, and changed {}", report.created(), report.updated());
+                    .forEach(
+                            line -> refusals.accept(changes.get(line.line() - 1).id(), line.detail()));
+            LOG.info("Changed {} stations", report.updated());
+        }
+        usable.addAll(create(drafts.values().stream().filter(Objects::nonNull).toList(), refusals));
+        return usable;
+    }
+
+    /** Another feed may have taken an id since it was looked up, and only a write of one sensor can rule that out. */
+    private List<String> create(List<SensorDraft> drafts, BiConsumer<String, String> refusals) {
+        List<String> created = drafts.stream()
+                .gather(Gatherers.mapConcurrent(PARALLEL_CREATIONS, draft -> create(draft, refusals)))
+                .flatMap(Optional::stream)
+                .toList();
+        if (!created.isEmpty()) {
+            LOG.info("Registered {} new stations", created.size());
+        }
+        return created;
+    }
+
+    private Optional<String> create(SensorDraft draft, BiConsumer<String, String> refusals) {
+        try {
+            operator.createSensor(neverContacted(draft)).join();
+            return Optional.of(draft.id());
+        } catch (CompletionException failure) {
+            if (!(failure.getCause() instanceof Refusal why) || why.code() == Refusal.Code.UNAVAILABLE) {
+                throw failure;
+            }
+            refusals.accept(draft.id(), String.valueOf(why.getMessage()));
+            return Optional.empty();
         }
     }
 
-    private SensorDraft draftOf(String id, JsonNode station) {
+    private SensorDraft draftOf(String id, Station station) {
         double lat = JsonValues.number(station.path("lat"));
         double lon = JsonValues.number(station.path("lon"));
         Refusal.require(lat != 0 || lon != 0, "it", "is at 0,0, which stands for an unknown place");
-        // Version 3 has a name for each language.
-        JsonNode name = station.path("name").isArray() ? station.at("/name/0/text") : station.path("name");
-        double capacity = JsonValues.number(station.path("capacity"));
-        return draft(
-                        id,
-                        lat,
-                        lon,
-                        JsonValues.id(name).strip(),
-                        capacity >= 0 ? Integer.valueOf((int) capacity) : null,
-                        null)
+        // GBFS defines a valet station's capacity as unlimited.
+        double capacity =
+                station.path("is_valet_station").asBoolean(false) ? 0 : JsonValues.number(station.path("capacity"));
+        return draft(id, lat, lon, null, capacity >= 0 ? Integer.valueOf((int) capacity) : null, null)
                 .checked();
+    }
+
+    /** A name that no sensor may have is left out. */
+    private SensorDraft named(SensorDraft draft, Station station, Consumer<String> problems) {
+        try {
+            return draft(
+                            draft.id(),
+                            draft.lat(),
+                            draft.lon(),
+                            JsonValues.id(station.path("name")).strip(),
+                            draft.capacity(),
+                            null)
+                    .checked();
+        } catch (Refusal why) {
+            problems.accept("cannot be given its name: " + why.getMessage());
+            return draft;
+        }
+    }
+
+    private static boolean isId(String text) {
+        try {
+            Names.requireId("id", text);
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
     }
 
     private SensorDraft neverContacted(SensorDraft draft) {

@@ -49,7 +49,7 @@ public final class Uploader {
     }
 
     public Uploader(Destination cluster, Clock clock, Consumer<String> warnings) {
-        this.cluster = cluster;
+        this.cluster = new UnfinalizedCluster(cluster);
         this.clock = clock;
         this.problems = new ProblemLog(clock, warnings);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.json.JsonMapper;
 
 @Tag("fast")
 class StationReadingsTest {
@@ -62,14 +62,14 @@ class StationReadingsTest {
     }
 
     @Test
-    void aChangeWithNoNewReportComesJustAfterWhatItReplaces() throws FeedException {
+    void aChangeWithNoNewReportKeepsItsDateAndHoldsAsOfItsCopy() throws FeedException {
         read(NOW - 20, open(1, 5, NOW - 60) + "," + closed(2) + "," + closed(3));
 
-        assertThat(read(NOW, open(1, 4, NOW - 60) + "," + open(2, 5, NOW - 60) + "," + open(3, 5, NOW - 86_400)))
+        assertThat(statements(NOW, open(1, 4, NOW - 60) + "," + open(2, 5, NOW - 60) + "," + open(3, 5, NOW - 86_400)))
                 .containsExactly(
-                        PushedReading.of("1", 4, 1000 * (NOW - 60) + 1),
-                        PushedReading.of("2", 5, 1000 * (NOW - 20) + 1),
-                        PushedReading.of("3", 5, 1000 * (NOW - 86_400)));
+                        PushedReading.of("1", 4, 1000 * (NOW - 60)).asOf(1000 * NOW),
+                        PushedReading.of("2", 5, 1000 * (NOW - 60)).asOf(1000 * NOW),
+                        PushedReading.of("3", 5, 1000 * (NOW - 86_400)).asOf(1000 * NOW));
         assertThat(read(NOW - 20, open(1, 5, NOW - 60)))
                 .as("an older copy from a cache")
                 .isEmpty();
@@ -137,6 +137,33 @@ class StationReadingsTest {
         assertThat(read(nowSeconds, open(1, 9, NOW + 7200))).isEmpty();
     }
 
+    @Test
+    void reportsThatKeepComingStandInForALastUpdatedThatStandsStill() throws FeedException {
+        long stuck = NOW - 86_400;
+        assertThat(read(stuck, open(1, 5, NOW - 60) + "," + open(2, 5, NOW - 90)))
+                .map(PushedReading::takenAtMillis)
+                .containsOnly(1000 * stuck);
+        assertThat(problems).singleElement().asString().contains("last_updated");
+
+        assertThat(read(stuck, open(1, 4, NOW - 10) + "," + open(2, 5, NOW - 90) + "," + closed(3)))
+                .map(reading -> NOW - reading.takenAtMillis() / 1000)
+                .containsExactly(10L, 90L, 10L);
+    }
+
+    @Test
+    void aReportWhoseTimeComesInAFrozenFeedProvesNothing() throws FeedException {
+        String stations = open(1, 5, NOW + 900) + "," + closed(2);
+        for (; nowSeconds < NOW + 2000; nowSeconds += 500) {
+            assertThat(read(NOW, stations)).map(PushedReading::takenAtMillis).containsOnly(1000 * NOW);
+        }
+    }
+
+    @Test
+    void aFileWithTooManyStationsIsRefused() {
+        assertThatThrownBy(() -> read(NOW, "{},".repeat(150_000) + "{}"))
+                .hasMessageContaining("has over 150000 stations");
+    }
+
     private static String open(int id, int bikes, long reported) {
         return "{'station_id': %d, 'num_bikes_available': %d, 'last_reported': %d}".formatted(id, bikes, reported);
     }
@@ -146,9 +173,16 @@ class StationReadingsTest {
     }
 
     private List<PushedReading> read(long updated, String stations) throws FeedException {
+        return statements(updated, stations).stream()
+                .map(reading -> reading.asOf(0))
+                .toList();
+    }
+
+    private List<PushedReading> statements(long updated, String stations) throws FeedException {
         String json = "{'last_updated': %d, 'data': {'stations': [%s]}}".formatted(updated, stations);
-        FeedFile file = new FeedFile(
-                URI.create("http://feed/status?key=sesame"), JsonMapper.shared().readTree(json.replace('\'', '"')));
+        FeedFile file = FeedFile.parse(
+                URI.create("http://feed/status?key=sesame"),
+                json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
         BiConsumer<String, String> log = (subject, predicate) -> problems.add(subject + " " + predicate);
         return readings.read(file, file.stations(log), id -> id, 1000 * nowSeconds, log).stream()
                 .map(Uploader.Entry::reading)

@@ -1,0 +1,52 @@
+package org.harbinger.gateway.push;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.PushedReading;
+import org.harbinger.wire.BulkReport;
+
+/**
+ * Sends a batch again without {@code as_of} if that is refused, as it is before cluster version 9. A correction is then dated just after what
+ * it replaces, if that makes it at most five minutes younger, as release 0.3.0 did. Remove this class together with version 8.
+ */
+final class UnfinalizedCluster implements Uploader.Destination {
+    private static final long MOST_MOVED_MILLIS = 300_000;
+    private static final int MOST_SENSORS = 150_000;
+
+    private record Sent(PushedReading reading, long dateMillis) {}
+
+    private final Uploader.Destination cluster;
+    private final SequencedMap<String, Sent> lastSent = new LinkedHashMap<>();
+
+    UnfinalizedCluster(Uploader.Destination cluster) {
+        this.cluster = cluster;
+    }
+
+    @Override
+    public CompletableFuture<BulkReport> push(List<PushedReading> readings) {
+        return cluster.push(readings)
+                .thenCompose(report -> report.refused().stream().anyMatch(line -> "as_of".equals(line.parameter()))
+                        ? cluster.push(readings.stream().map(this::withoutAsOf).toList())
+                        : CompletableFuture.completedFuture(report));
+    }
+
+    private synchronized PushedReading withoutAsOf(PushedReading reading) {
+        Sent last = lastSent.get(reading.id());
+        if (reading.asOfMillis() == 0 || (last != null && reading.asOfMillis() < last.reading.asOfMillis())) {
+            return reading.asOf(0);
+        }
+        long dateMillis = reading.takenAtMillis();
+        if (last != null && last.reading.asOf(0).equals(reading.asOf(0))) {
+            dateMillis = last.dateMillis;
+        } else if (last != null && last.dateMillis - dateMillis <= MOST_MOVED_MILLIS) {
+            dateMillis = Math.max(dateMillis, last.dateMillis + 1);
+        }
+        lastSent.putLast(reading.id(), new Sent(reading, dateMillis));
+        if (lastSent.size() > MOST_SENSORS) {
+            lastSent.pollFirstEntry();
+        }
+        return new PushedReading(reading.id(), reading.value(), dateMillis, reading.isBoolean());
+    }
+}
