@@ -168,7 +168,7 @@ public final class HistoryImport {
             int meaning = meanings.of(row);
             closedRows += meaning == Meanings.CLOSED ? 1 : 0;
             double value = meaning == Meanings.CLOSED ? Double.NaN : valueOf(row);
-            spill.add(row.text(Column.ID), row.line(), timeMillis, value, meaning);
+            spill.add(row.text(Column.ID), row.line(), timeMillis, value, meaning, meanings.labels.of(row));
         } catch (Refusal why) {
             report.refuse(row, why);
         }

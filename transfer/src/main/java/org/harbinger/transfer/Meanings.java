@@ -61,6 +61,8 @@ final class Meanings {
             String remark,
             List<Statement> statements) {}
 
+    final Labels labels = new Labels();
+
     private final Units units;
     private final Times times;
     private final IdentityHashMap<Layout, Qualifiers> qualifiers = new IdentityHashMap<>();

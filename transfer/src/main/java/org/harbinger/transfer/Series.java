@@ -4,10 +4,13 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.api.PushedReading;
@@ -23,6 +26,9 @@ final class Series {
     /** The numbers of the rows' {@link Meanings}. */
     private final IntArrayList meanings = new IntArrayList();
 
+    /** By column, the rows' {@link Labels} up to the last change. Most never change. */
+    private final List<IntArrayList> labels = new ArrayList<>(0);
+
     /** The readings fit to learn from, the line of the first, and whether the latest row says that it is out of service. */
     record Usable(String id, Kind kind, long line, int readings, long spanMillis, History history, boolean closed) {}
 
@@ -31,6 +37,35 @@ final class Series {
         lines.add(line);
         timesMillis.add(timeMillis);
         values.add(value);
+    }
+
+    /** For the row that was added last, column by column. */
+    void label(int column, int label) {
+        if (column == labels.size()) {
+            labels.add(IntArrayList.of(lines.size() == 1 ? label : 0));
+        }
+        IntArrayList known = labels.get(column);
+        if (known.topInt() != label) {
+            while (known.size() < lines.size() - 1) {
+                known.add(known.topInt());
+            }
+            known.add(label);
+        }
+    }
+
+    private void requireOneQuantity(String id, Labels judge, int[] order, double[] readings) {
+        for (int column = 0; column < labels.size(); column++) {
+            IntArrayList known = labels.get(column);
+            if (known.size() > 1) {
+                IntArrayList read =
+                        IntArrayList.toList(IntStream.of(order).filter(row -> !Double.isNaN(readings[row])));
+                judge.requireOneQuantity(
+                        id,
+                        column,
+                        row -> known.getInt(Math.min(row, known.size() - 1)),
+                        new Labels.Rows(read, row -> readings[row], timesMillis::getLong, lines::getLong));
+            }
+        }
     }
 
     void refuseAll(String id, String cause, ImportReport report) {
@@ -52,6 +87,9 @@ final class Series {
         double[] readings = readings(sensor, kind, judge, report);
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
+        if (kind.family() != Family.TWO_STATE) { // The two states of a timer would pass for two quantities.
+            requireOneQuantity(sensor.id(), judge.labels, order, readings);
+        }
         LongArrayList keptMillis = new LongArrayList(order.length);
         DoubleArrayList keptValues = new DoubleArrayList(order.length);
         int count = 0;

@@ -52,7 +52,7 @@ final class Spill implements Closeable {
         return parts.size();
     }
 
-    void add(String id, long line, long timeMillis, double value, int meaning) {
+    void add(String id, long line, long timeMillis, double value, int meaning, int[] labels) {
         Part part = parts.get(Math.floorMod(HashCommon.murmurHash3(id.hashCode()), parts.size()));
         try {
             part.out.writeUTF(id);
@@ -60,6 +60,10 @@ final class Spill implements Closeable {
             part.out.writeLong(timeMillis);
             part.out.writeDouble(value);
             part.out.writeShort(meaning);
+            part.out.writeByte(labels.length);
+            for (int label : labels) {
+                part.out.writeInt(label);
+            }
             part.readings++;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -74,8 +78,11 @@ final class Spill implements Closeable {
                 new DataInputStream(new BufferedInputStream(Channels.newInputStream(part.file.position(0))));
         Map<String, Series> series = new LinkedHashMap<>();
         for (long i = 0; i < part.readings; i++) {
-            series.computeIfAbsent(in.readUTF(), _ -> new Series())
-                    .add(in.readLong(), in.readLong(), in.readDouble(), in.readShort());
+            Series own = series.computeIfAbsent(in.readUTF(), _ -> new Series());
+            own.add(in.readLong(), in.readLong(), in.readDouble(), in.readShort());
+            for (int column = 0, columns = in.readByte(); column < columns; column++) {
+                own.label(column, in.readInt());
+            }
         }
         return series;
     }

@@ -15,6 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Sensor;
 import org.jspecify.annotations.Nullable;
@@ -455,5 +458,48 @@ class HistoryMeaningTest {
         assertLearns(desk(), "id,time,value (Micrograms/cubic meter (LC))~air,T,8", "air,T,8");
         assertThatThrownBy(() -> desk().loadHistory(text("id,time,value,parameter~air,T,8,CO in mg per m3")))
                 .hasMessageContaining("is in mg/m3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_field", "key", "Messgröße"})
+    void twoQuantitiesAreToldApartWhateverTheirColumnIsCalled(String column) throws IOException {
+        Desk desk = desk();
+        String file = "id,time,value," + column + "\n" + rows(24, 3600, _ -> "3.6,battery")
+                + rows(144, 601, _ -> "0.4,level");
+
+        assertThatThrownBy(() -> desk.loadHistory(file)).hasMessageContaining("--where '" + column + "=");
+        assertThat(desk.registry.models).isEmpty();
+
+        give(desk, "where " + column + "=level");
+        desk.loadHistory(file);
+        assertThat(desk.registry.models).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"band", "firmware", "receiver", "key", "field", "daylight"})
+    void otherWordsBesideOneQuantityStopNothing(String column) throws IOException {
+        Desk desk = desk();
+        desk.loadHistory("id,time,value," + column + "\n"
+                + rows(1000, 3600, n -> {
+                    double level = 2 + Math.sin(n * Math.PI / 12) + (n < 500 ? 0 : 0.1);
+                    return level + ","
+                            + switch (column) {
+                                case "band" -> level > 2.8 ? "high" : level > 1.5 ? "normal" : "low";
+                                case "firmware" -> n < 500 ? "v1" : "v2";
+                                case "receiver" -> "mast" + n % 2;
+                                case "key" -> "row" + n;
+                                case "daylight" -> n % 24 < 12 ? "day" : "night";
+                                default -> "Long meadow";
+                            };
+                }));
+
+        assertThat(desk.registry.models).hasSize(1);
+    }
+
+    private static String rows(int count, int gapSeconds, IntFunction<String> rest) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(n ->
+                        "river," + Instant.parse(TIME).minusSeconds((long) n * gapSeconds) + "," + rest.apply(n) + "\n")
+                .collect(Collectors.joining());
     }
 }

@@ -1,0 +1,124 @@
+package org.harbinger.transfer;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds a column of words that tells several quantities of one sensor apart, whatever it is called. Under two of its words, the rows then
+ * run side by side, each at a steady pace and with values of its own. A word that follows from the value, such as "moderate", takes turns
+ * with the others instead. For one thread.
+ */
+final class Labels {
+    private static final int MOST_COLUMNS = 16;
+    private static final int MOST_QUANTITIES = 64;
+    private static final int LEAST_ROWS = 8;
+
+    /** These often name the quantity, but may also name a row or a place, so they count only if they differ within a sensor. */
+    private static final Set<String> LIKELY_NAMES =
+            Set.of("field", "key", "series", "topic", "measurement", "attribute", "signal");
+
+    /** The rows under one word. Four in five of their values lie from {@code low} to {@code high}. */
+    private record Run(long line, long fromMillis, long toMillis, boolean isSteady, double low, double high) {
+        boolean isBeside(Run other) {
+            long sharedMillis = Math.min(toMillis, other.toMillis) - Math.max(fromMillis, other.fromMillis);
+            return 2 * sharedMillis > Math.min(toMillis - fromMillis, other.toMillis - other.fromMillis);
+        }
+    }
+
+    /** One sensor's rows that have a reading, in order of time. */
+    record Rows(IntList order, IntToDoubleFunction reading, IntToLongFunction timeMillis, IntToLongFunction line) {}
+
+    private final List<ColumnName> columns = new ArrayList<>();
+
+    /** A hash of the row's word in each such column so far, or 0. A column that the operator has chosen rows by is settled. */
+    int[] of(Row row) {
+        int[] hashes = new int[MOST_COLUMNS];
+        Layout layout = row.layout();
+        for (int index = 0; index < row.others().size(); index++) {
+            String text = row.others().get(index);
+            int position = layout.others().get(index);
+            ColumnName name = layout.names().get(position);
+            if (text.isEmpty()
+                    || !Character.isLetter(text.charAt(0))
+                    || layout.filters().containsKey(position)) {
+                continue;
+            }
+            if (columns.size() < MOST_COLUMNS && !columns.contains(name)) {
+                columns.add(name);
+            }
+            int column = columns.indexOf(name);
+            if (column >= 0) {
+                hashes[column] = text.hashCode();
+            }
+        }
+        return Arrays.copyOf(hashes, columns.size());
+    }
+
+    void requireOneQuantity(String sensor, int column, IntUnaryOperator labelOfRow, Rows rows) {
+        Map<Integer, IntArrayList> byLabel = new LinkedHashMap<>();
+        for (int row : rows.order) {
+            byLabel.computeIfAbsent(labelOfRow.applyAsInt(row), _ -> new IntArrayList())
+                    .add(row);
+            if (byLabel.size() > MOST_QUANTITIES) {
+                return;
+            }
+        }
+        byLabel.remove(0);
+        ColumnName name = columns.get(column);
+        boolean isLikely = LIKELY_NAMES.contains(name.plain());
+        List<Run> runs = byLabel.values().stream()
+                .map(own -> runOf(own.toIntArray(), rows))
+                .toList();
+        for (int i = 0; i < runs.size(); i++) {
+            Run one = runs.get(i);
+            for (Run other : runs.subList(i + 1, runs.size())) {
+                boolean areApart = one.high < other.low || other.high < one.low;
+                boolean repeats = one.toMillis > one.fromMillis || other.toMillis > other.fromMillis;
+                if (isLikely
+                        ? one.isBeside(other) || (repeats && areApart)
+                        : one.isBeside(other) && areApart && one.isSteady && other.isSteady) {
+                    throw new BadFile("the " + name.text() + " of sensor " + sensor + " differs on lines " + one.line
+                            + " and " + other.line
+                            + ", and seems to tell two quantities apart; choose the rows to learn from with --where '"
+                            + name.text()
+                            + "=VALUE', or give --ignore-column '" + name.text() + "'");
+                }
+            }
+        }
+    }
+
+    private static Run runOf(int[] own, Rows rows) {
+        long[] times = IntStream.of(own).mapToLong(rows.timeMillis).distinct().toArray();
+        long[] gaps = IntStream.range(1, times.length)
+                .mapToLong(i -> times[i] - times[i - 1])
+                .sorted()
+                .toArray();
+        long spanMillis = times[times.length - 1] - times[0];
+        // Gaps of about the usual length fill most of its time.
+        boolean isSteady = times.length >= LEAST_ROWS
+                && LongStream.of(gaps)
+                                .filter(gap -> Math.abs(gap - gaps[gaps.length / 2]) <= gaps[gaps.length / 2] / 10)
+                                .sum()
+                        >= 0.8 * spanMillis;
+        double[] values = IntStream.of(own).mapToDouble(rows.reading).sorted().toArray();
+        int tenth = values.length / 10;
+        return new Run(
+                rows.line.applyAsLong(own[0]),
+                times[0],
+                times[0] + spanMillis,
+                isSteady,
+                values[tenth],
+                values[values.length - 1 - tenth]);
+    }
+}
