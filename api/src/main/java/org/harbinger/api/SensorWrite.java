@@ -3,7 +3,7 @@ package org.harbinger.api;
 import org.jspecify.annotations.Nullable;
 
 /** What can be registered: a whole {@link Sensor}, or a {@link SensorDraft} that keeps the fields it leaves out. */
-public sealed interface SensorWrite permits Sensor, SensorDraft {
+public sealed interface SensorWrite permits Sensor, SensorDraft, SameGateway {
     String id();
 
     String kind();

@@ -13,6 +13,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Release;
+import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
 import org.harbinger.client.transport.Line;
 import org.harbinger.wire.BulkReport;
@@ -100,6 +101,11 @@ public final class Operator {
     /** Line n of the report is the n-th sensor. With {@code dryRun}, nothing is changed. */
     public CompletableFuture<BulkReport> putSensors(List<? extends SensorWrite> sensors, boolean dryRun) {
         return bulk("/v1/sensors?dry_run=" + dryRun, Json.lines(Json.WRITES, sensors));
+    }
+
+    /** The same, but a sensor whose id belongs to another gateway's is refused. A server up to 0.3.0 refuses the call as {@code INVALID}. */
+    public CompletableFuture<BulkReport> putSensorsOfSameGateway(List<SensorDraft> sensors) {
+        return bulk("/v1/sensors?same_gateway=true", Json.lines(Json.WRITES, sensors));
     }
 
     /** Adds those of a backup's lines of {@link SensorState} that are not registered, during a restore. */

@@ -6,16 +6,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Names;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.client.Operator;
@@ -37,9 +36,6 @@ public final class StationRegistrar {
     private static final double SAME_PLACE_METERS = 50;
 
     private static final int BATCH_STATIONS = 5_000;
-
-    /** How many new stations are registered at once, each in a request of its own. */
-    private static final int PARALLEL_CREATIONS = 64;
 
     /** The last usable description of each station that either file still has. */
     private final Map<String, SensorDraft> described = new HashMap<>();
@@ -134,39 +130,36 @@ public final class StationRegistrar {
                 }
             }
         }
-        if (!changes.isEmpty()) {
-            BulkReport report = operator.putSensors(changes, false).join();
-            report.refused()
-                    .forEach(
-                            line -> refusals.accept(changes.get(line.line() - 1).id(), line.detail()));
-            LOG.info("Changed {} stations", report.updated());
+        List<SensorDraft> news = drafts.values().stream()
+                .filter(Objects::nonNull)
+                .map(this::neverContacted)
+                .toList();
+        List<SensorDraft> writes =
+                Stream.concat(news.stream(), changes.stream()).toList();
+        if (!writes.isEmpty()) {
+            BulkReport report = put(writes);
+            news.forEach(draft -> usable.add(draft.id()));
+            for (BulkReport.RefusedLine line : report.refused()) {
+                String id = writes.get(line.line() - 1).id();
+                refusals.accept(id, line.detail());
+                if (line.line() <= news.size()) {
+                    usable.remove(id);
+                }
+            }
+            LOG.info("Registered {} new stations, and changed {}", report.created(), report.updated());
         }
-        usable.addAll(create(drafts.values().stream().filter(Objects::nonNull).toList(), refusals));
         return usable;
     }
 
-    /** Another feed may have taken an id since it was looked up, and only a write of one sensor can rule that out. */
-    private List<String> create(List<SensorDraft> drafts, BiConsumer<String, String> refusals) {
-        List<String> created = drafts.stream()
-                .gather(Gatherers.mapConcurrent(PARALLEL_CREATIONS, draft -> create(draft, refusals)))
-                .flatMap(Optional::stream)
-                .toList();
-        if (!created.isEmpty()) {
-            LOG.info("Registered {} new stations", created.size());
-        }
-        return created;
-    }
-
-    private Optional<String> create(SensorDraft draft, BiConsumer<String, String> refusals) {
+    /** Another feed may have taken an id since it was looked up. A server of release 0.3.0 cannot rule that out. */
+    private BulkReport put(List<SensorDraft> drafts) {
         try {
-            operator.createSensor(neverContacted(draft)).join();
-            return Optional.of(draft.id());
+            return operator.putSensorsOfSameGateway(drafts).join();
         } catch (CompletionException failure) {
-            if (!(failure.getCause() instanceof Refusal why) || why.code() == Refusal.Code.UNAVAILABLE) {
-                throw failure;
+            if (failure.getCause() instanceof Refusal why && SameGateway.PARAMETER.equals(why.parameter())) {
+                return operator.putSensors(drafts, false).join();
             }
-            refusals.accept(draft.id(), String.valueOf(why.getMessage()));
-            return Optional.empty();
+            throw failure;
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
@@ -524,7 +525,9 @@ final class SensorWriter {
                                 found,
                                 Registrations.intentFor(sensor),
                                 HeapRoom.of(old == null ? null : old.sensor(), sensor))
-                        .assumingNone(old == null && write instanceof SensorDraft draft && draft.leavesFieldsOut());
+                        .assumingNone(old == null
+                                && (write instanceof SameGateway
+                                        || (write instanceof SensorDraft draft && draft.leavesFieldsOut())));
     }
 
     /** A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. */

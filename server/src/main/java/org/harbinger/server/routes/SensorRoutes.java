@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
@@ -18,9 +19,11 @@ import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorEstimate;
+import org.harbinger.api.SensorWrite;
 import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.Contact;
@@ -72,7 +75,7 @@ public final class SensorRoutes {
                 Route.of("GET /v1/sensors", OPERATOR, this::list)
                         .taking("cursor", "limit", "models", "min_misses", "stuck", "part", "parts"),
                 Route.of("POST /v1/sensors", OPERATOR, this::putAll)
-                        .taking("dry_run")
+                        .taking("dry_run", SameGateway.PARAMETER)
                         .withBodyUpTo(JsonLines.MAX_BYTES),
                 Route.of("POST /v1/sensor-lookups", OPERATOR, this::lookUp)
                         .taking("models")
@@ -122,7 +125,9 @@ public final class SensorRoutes {
 
     private Object putAll(Request request) {
         boolean dryRun = request.parameters().flag("dry_run");
-        return JsonLines.parse(request.body(), fields -> Bodies.sensor(fields, null))
+        Function<SensorDraft, SensorWrite> guard =
+                request.parameters().flag(SameGateway.PARAMETER) ? SameGateway::new : draft -> draft;
+        return JsonLines.parse(request.body(), fields -> guard.apply(Bodies.sensor(fields, null)))
                 .writeTo(request, dryRun ? registry.dryRun()::apply : registry::putAll);
     }
 
