@@ -80,6 +80,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'harbinger_cluster_health', values: 1x40}
+      - {series: 'harbinger_sources_stopped', values: 1x40}
       - {series: 'harbinger_gateway_silent{gateway="south"}', values: 1x40}
       - {series: 'harbinger_gateway_load{gateway="north", instance="s1"}', values: 0.35x40}
       - {series: 'harbinger_gateway_load{gateway="north", instance="s2"}', values: 0.35x40}
@@ -114,6 +115,13 @@ tests:
           - exp_labels: {severity: warning, kind: bike-dock}
             exp_annotations:
               summary: "Over 5% of bike-dock sensors do not answer"
+              runbook: docs/operating/runbooks/silent-sensors.md
+      - eval_time: 35m
+        alertname: HarbingerPushesStopped
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: "An MQTT bridge, a feed or another source has stopped pushing; harbinger status names it"
               runbook: docs/operating/runbooks/silent-sensors.md
       - eval_time: 35m
         alertname: HarbingerBudgetsSpent

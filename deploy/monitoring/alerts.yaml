@@ -86,6 +86,14 @@ groups:
           summary: "Over 5% of {{ $labels.kind }} sensors do not answer"
           runbook: docs/operating/runbooks/silent-sensors.md
 
+      - alert: HarbingerPushesStopped
+        expr: max(harbinger_sources_stopped) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "An MQTT bridge, a feed or another source has stopped pushing; harbinger status names it"
+          runbook: docs/operating/runbooks/silent-sensors.md
+
       - alert: HarbingerBudgetsSpent
         expr: sum by (kind) (harbinger_sensors_spent) > 0.05 * sum by (kind) (harbinger_quality{figure="sensors"})
         for: 15m

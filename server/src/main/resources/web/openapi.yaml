@@ -181,6 +181,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/ticket"}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Report, but change nothing"}
+        - {name: same_gateway, in: query, schema: {type: boolean}, description: "Refuse a row whose id belongs to another gateway's sensor"}
       requestBody:
         required: true
         content:
@@ -1304,6 +1305,7 @@ components:
         problems: {type: array, items: {$ref: "#/components/schemas/Finding"}, description: "Worst first"}
         warnings: {type: array, items: {type: string}, description: "Kinds whose answers miss their aim. They leave the health alone."}
         silent_gateways: {type: array, items: {type: string}}
+        stopped_sources: {type: array, items: {type: string}, description: "The gateways at which no sensor of some kind has pushed for that kind's max_age_s. An empty name stands for sensors with no gateway."}
     ServerStatus:
       type: object
       required: [name, url, zone, state, replicas, leaders, sensors, release, versions]

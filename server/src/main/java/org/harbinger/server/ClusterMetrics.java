@@ -54,6 +54,10 @@ final class ClusterMetrics {
                 now -> now.groups().stream()
                         .filter(group -> group.leader().isEmpty())
                         .count());
+        ofCluster(
+                "sources.stopped",
+                "Gateways whose pushes have stopped",
+                now -> now.stoppedSources().size());
         byKind(
                 "budget.reads.per.hour",
                 "The sum of the budgets of the sensors that this server leads",

@@ -9,6 +9,7 @@ import java.util.List;
  * @param newestVersion the newest that every server which answered speaks
  * @param problems what is wrong, worst first. A healthy cluster has none but faults of single sensors.
  * @param silentGateways those with sensors that have stopped answering the servers
+ * @param stoppedSources the gateways whose pushes have stopped. An empty name stands for sensors with no gateway.
  */
 public record ClusterStatus(
         Health health,
@@ -18,7 +19,8 @@ public record ClusterStatus(
         List<ServerStatus> servers,
         List<GroupStatus> groups,
         List<Problem> problems,
-        List<String> silentGateways) {
+        List<String> silentGateways,
+        List<String> stoppedSources) {
 
     /** Ordered from best to worst. */
     public enum Health {

@@ -185,6 +185,10 @@ public final class Reporter {
                     report.addAllSilentGateways(faults.silentGateways())
                             .setOffenders(faults.offenders())
                             .addAllSomeOffenders(faults.someOffenders());
+                    faults.pushAgesMillis()
+                            .forEach((gateway, millis) -> report.addPushSourcesBuilder()
+                                    .setGateway(gateway)
+                                    .setSilentS(millis / 1000));
                     faults.problems()
                             .forEach(shared -> report.addSensorProblemsBuilder()
                                     .setGateway(shared.gateway())

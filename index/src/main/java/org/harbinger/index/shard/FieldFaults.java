@@ -2,6 +2,8 @@ package org.harbinger.index.shard;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.GatewayNews;
@@ -11,17 +13,19 @@ import org.harbinger.index.shard.wire.GatewayNews;
  *
  * @param offenders how many of its sensors have broken an arm
  * @param someOffenders the ids of the first few
+ * @param pushAgesMillis by gateway, the age of the latest push of any sensor that cannot be read
  */
 public record FieldFaults(
         List<String> silentGateways,
         int offenders,
         List<String> someOffenders,
-        List<SensorProblems.SingleFlightCache> problems) {
-    static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of(), List.of());
+        List<SensorProblems.SingleFlightCache> problems,
+        Map<String, Long> pushAgesMillis) {
+    static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of(), List.of(), Map.of());
 
     private static final int MOST_NAMED = 10;
 
-    static FieldFaults of(ShardState state, SensorProblems problems) {
+    static FieldFaults of(ShardState state, SensorProblems problems, long nowMillis) {
         SensorTable table = state.table;
         int[] offenders = IntStream.range(0, table.mayHave(SensorTable.OFFENDER) ? table.slots() : 0)
                 .filter(slot -> table.isLive(slot) && table.has(slot, SensorTable.OFFENDER))
@@ -30,7 +34,30 @@ public record FieldFaults(
                 silentGateways(state),
                 offenders.length,
                 IntStream.of(offenders).limit(MOST_NAMED).mapToObj(table::id).toList(),
-                problems.current(table));
+                problems.current(table),
+                pushAgesMillis(state, nowMillis));
+    }
+
+    private static Map<String, Long> pushAgesMillis(ShardState state, long nowMillis) {
+        SensorTable table = state.table;
+        if (!table.mayHave(SensorTable.NO_BUDGET | SensorTable.CUT_OFF)) {
+            return Map.of();
+        }
+        List<String> ids = table.gatewayIds();
+        long[] millis = new long[ids.size()];
+        for (int slot = 0; slot < table.slots(); slot++) {
+            if (table.has(slot, SensorTable.NO_BUDGET | SensorTable.CUT_OFF)
+                    && table.isLive(slot)
+                    && !table.has(slot, SensorTable.MARKED_PAUSED | SensorTable.MARKED_OUT)) {
+                long lastMillis = Math.max(state.uplinks.lastMillis(slot), state.uplinks.asOfMillis(slot));
+                millis[table.gateway(slot)] = Math.max(millis[table.gateway(slot)], lastMillis);
+            }
+        }
+        Map<String, Long> byGateway = new TreeMap<>();
+        IntStream.range(0, millis.length)
+                .filter(number -> millis[number] != 0)
+                .forEach(number -> byGateway.put(ids.get(number), Math.max(0, nowMillis - millis[number])));
+        return byGateway;
     }
 
     /** The table remembers a gateway after its last sensor has left. */

@@ -52,7 +52,32 @@ class PushedReadingsTest {
         cluster.runSeconds(65);
         assertThat(label()).isEqualTo(Label.UNCHECKED);
         assertThat(cluster.transmissions).isEmpty();
+        assertThat(cluster.status().problems()).singleElement().asString().contains(gateway + " have stopped");
+        assertThat(cluster.status().stoppedSources()).containsExactly(gateway);
+
+        push("d", 20);
+        cluster.runSeconds(2);
         assertThat(cluster.settle().problems()).isEmpty();
+    }
+
+    @Test
+    void aSourceHasNotStoppedWhileItRestatesOneSensorOrIsPaused() {
+        cluster.await(cluster.admin().changeKind(TestCluster.KIND, kind -> kind.withMaxAgeSeconds(60)));
+        for (String id : List.of("dead", "quiet")) {
+            cluster.await(cluster.registry().put(dock(id, 51.5)));
+            push(id, 20);
+        }
+        PushedReading old = PushedReading.of("quiet", 20, cluster.sim.nowMillis());
+        cluster.runSeconds(65);
+
+        cluster.await(cluster.registry().push(List.of(old.asOf(cluster.sim.nowMillis())), ""));
+        cluster.runSeconds(2);
+        assertThat(cluster.status().stoppedSources()).isEmpty();
+        cluster.runSeconds(65);
+        assertThat(cluster.status().stoppedSources()).containsExactly("north");
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "", 0, true))));
+        cluster.runSeconds(2);
+        assertThat(cluster.status().stoppedSources()).isEmpty();
     }
 
     @ParameterizedTest
