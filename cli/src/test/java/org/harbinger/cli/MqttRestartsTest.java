@@ -95,6 +95,13 @@ class MqttRestartsTest {
         assertThat(push(unknown).join().refused())
                 .map(BulkReport.RefusedLine::detail)
                 .containsExactly(PushedReading.CLUSTER_IS_EMPTY);
+
+        server.operator
+                .putSensor(new Sensor("lone", "bike-dock", "", 51.5, -0.12, "", 0, 0, false))
+                .join();
+        assertThat(push(unknown).join().refused())
+                .map(BulkReport.RefusedLine::detail)
+                .containsExactly("no sensor has this id");
     }
 
     private void publishDated(int from, int to) throws IOException {

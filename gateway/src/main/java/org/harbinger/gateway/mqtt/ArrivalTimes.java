@@ -1,6 +1,7 @@
 package org.harbinger.gateway.mqtt;
 
 import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import org.harbinger.runtime.Clock;
 
@@ -9,10 +10,17 @@ final class ArrivalTimes {
     /** A date that is further ahead shows a wrong clock, or one that has been set back. The cluster allows 5 s. */
     private static final long MOST_AHEAD_MILLIS = 4_000;
 
+    /** A date is kept for this long after it, since a later message may have a time in the same second, or a slower journey. */
+    private static final long KEPT_MILLIS = 10_000;
+
+    private record Last(long millis, boolean hadTime) {}
+
+    private static final Last NONE = new Last(0, true);
+
     private final Clock clock;
 
     /** The last date of each sensor, in the order of their messages, until no later message can be dated before it. */
-    private final SequencedMap<String, Long> recentMillis = new LinkedHashMap<>();
+    private final SequencedMap<String, Last> recent = new LinkedHashMap<>();
 
     ArrivalTimes(Clock clock) {
         this.clock = clock;
@@ -26,8 +34,16 @@ final class ArrivalTimes {
         long nowMillis = clock.wallMillis();
         long earliestMillis = Math.min(nowMillis, message.earliestMillis());
         long dateMillis = Math.max(earliestMillis, lastMillis(sensor, nowMillis) + 1);
-        remember(sensor, dateMillis, earliestMillis, nowMillis);
+        remember(sensor, new Last(dateMillis, false), earliestMillis, nowMillis);
         return dateMillis;
+    }
+
+    /** If a time in whole seconds is that of the second in which the sensor's last message came with no time, a moment just after that one. */
+    synchronized OptionalLong afterUndated(String sensor, long takenMillis) {
+        Last last = recent.getOrDefault(sensor, NONE);
+        return !last.hadTime && last.millis / 1000 * 1000 == takenMillis
+                ? OptionalLong.of(last.millis + 1)
+                : OptionalLong.empty();
     }
 
     /** Keeps the sensor's next dates after that of a message which has a time of its own. */
@@ -37,21 +53,21 @@ final class ArrivalTimes {
         // free.
         long untilMillis = takenMillis % 1000 == 0 ? takenMillis + 998 : takenMillis;
         if (untilMillis <= nowMillis + MOST_AHEAD_MILLIS && untilMillis > lastMillis(sensor, nowMillis)) {
-            remember(sensor, untilMillis, Math.min(nowMillis, message.earliestMillis()), nowMillis);
+            remember(sensor, new Last(untilMillis, true), Math.min(nowMillis, message.earliestMillis()), nowMillis);
         }
     }
 
     /** Zero if there is none. A clock that has been set back must not leave the dates in the future. */
     private long lastMillis(String sensor, long nowMillis) {
-        long millis = recentMillis.getOrDefault(sensor, 0L);
+        long millis = recent.getOrDefault(sensor, NONE).millis;
         return millis > nowMillis + MOST_AHEAD_MILLIS ? 0 : millis;
     }
 
-    private void remember(String sensor, long dateMillis, long earliestMillis, long nowMillis) {
-        recentMillis.putLast(sensor, dateMillis);
-        while (!recentMillis.isEmpty()
-                && lastMillis(recentMillis.sequencedKeySet().getFirst(), nowMillis) < earliestMillis) {
-            recentMillis.pollFirstEntry();
+    private void remember(String sensor, Last last, long earliestMillis, long nowMillis) {
+        recent.putLast(sensor, last);
+        while (!recent.isEmpty()
+                && lastMillis(recent.sequencedKeySet().getFirst(), nowMillis) < earliestMillis - KEPT_MILLIS) {
+            recent.pollFirstEntry();
         }
     }
 }

@@ -21,8 +21,6 @@ import org.harbinger.runtime.Clock;
 final class Connection extends SimpleChannelInboundHandler<Packet> {
     static final int SILENCE_SECONDS = 10;
 
-    private static final int PING_SECONDS = 1;
-
     private final Subscription subscription;
     private final Broker broker;
     private final Subscription.Receiver receiver;
@@ -61,7 +59,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
             }
             case Packets.PUBREL ->
                 channel.writeAndFlush(Packets.acknowledgement(Packets.PUBCOMP, body.readUnsignedShort()));
-            case Packets.PINGRESP -> pings.answered();
+            case Packets.PINGRESP -> pings.answered(clock.wallMillis());
             case Packets.DISCONNECT ->
                 throw new IOException("reason code " + (body.isReadable() ? body.readUnsignedByte() : 0));
             default -> throw new IOException("it does not speak MQTT");
@@ -74,8 +72,8 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
             return;
         }
         accepted = true;
-        Future<?> ticks =
-                channel.eventLoop().scheduleWithFixedDelay(() -> tick(channel), 0, PING_SECONDS, TimeUnit.SECONDS);
+        Future<?> ticks = channel.eventLoop()
+                .scheduleWithFixedDelay(() -> tick(channel), 0, Pings.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> ticks.cancel(false));
         subscription.connected(channel, sessionPresent);
     }
@@ -98,7 +96,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
                 topic,
                 packet.cut() ? null : ByteBufUtil.getBytes(body),
                 (packet.header() & 1) != 0,
-                pings.earliestMillis(),
+                pings.earliestMillis(clock.wallMillis()),
                 qos == 0
                         ? null
                         : () -> {

@@ -1,13 +1,16 @@
 package org.harbinger.gateway.mqtt;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.Unusable;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What publishers wrap around a device's own payload. */
 public enum MessageFormat {
@@ -77,6 +80,35 @@ public enum MessageFormat {
             throw new Unusable("has no Unix time, or RFC 3339 time with an offset, at " + timePaths.getFirst());
         }
         return millis;
+    }
+
+    /** Null unless the message has a network server's time beside the radio gateway's. */
+    UplinkTimes.@Nullable Uplink uplinkOf(JsonNode message) throws Unusable {
+        OptionalLong receivedMillis =
+                this == CHIRPSTACK ? JsonValues.unixMillis(message.at(timePaths.getLast())) : OptionalLong.empty();
+        return receivedMillis.isEmpty()
+                ? null
+                : new UplinkTimes.Uplink(timeOf(message).orElseThrow(), receivedMillis.getAsLong(), (long)
+                        JsonValues.number(message.path("fCnt")));
+    }
+
+    /** The payload, with each object of the wrapper that a path leads into, unless the payload has a member of that name. */
+    JsonNode payloadFor(JsonNode message, ReplyFormat declared) throws Unusable {
+        JsonNode payload = payloadOf(message);
+        for (JsonPointer path : Stream.of(declared.valuePath(), declared.timePath(), declared.inServicePath())
+                .filter(Objects::nonNull)
+                .toList()) {
+            String name = path.getMatchingProperty();
+            if (payload instanceof ObjectNode members
+                    && !members.has(name)
+                    && !path.tail().matches()
+                    && !timePaths.contains(path.toString())
+                    && path.equals(shortened(path))
+                    && !message.at(path).isMissingNode()) {
+                payload = members.deepCopy().set(name, message.get(name));
+            }
+        }
+        return payload;
     }
 
     /** Paths start at the payload, but the operator may have written them from the top of the message. */

@@ -30,9 +30,15 @@ public final class MessageReader {
      * @param value NaN if it is out of service
      * @param sentMillis empty if the message has no time
      * @param ageMillis how long before that the value was measured
+     * @param asOfMillis if its date may be far too early, a time at which it was the sensor's newest; otherwise 0
      */
-    record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis) {}
+    record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis, long asOfMillis) {
+        Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis) {
+            this(sensor, value, sentMillis, ageMillis, 0);
+        }
+    }
 
+    private final UplinkTimes uplinkTimes = new UplinkTimes();
     private final MessageFormat format;
     private final List<TopicPattern> topics;
     private final JsonPointer idPath;
@@ -88,6 +94,7 @@ public final class MessageReader {
             throw new Unusable("is from device " + device + ", which the device list lacks");
         }
         OptionalLong wrapperMillis = format.timeOf(root);
+        UplinkTimes.Uplink uplink = format.uplinkOf(root);
         JsonNode payload = format.payloadOf(root);
         if (format == MessageFormat.JSON && payload instanceof ObjectNode members) {
             forgetWrapper(members, quantities);
@@ -96,8 +103,20 @@ public final class MessageReader {
         for (Quantity quantity : quantities) {
             try {
                 Names.requireId("id", quantity.sensor);
-                samples.add(sampleOf(
-                        quantity.sensor, new Payload(payload, format.withinPayload(quantity.format)), wrapperMillis));
+                OptionalLong sentMillis = uplink == null
+                        ? wrapperMillis
+                        : OptionalLong.of(uplinkTimes.dateMillis(quantity.sensor, uplink));
+                Sample sample = sampleOf(
+                        quantity.sensor,
+                        new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format)),
+                        sentMillis);
+                samples.add(
+                        uplink != null
+                                        && uplink.isLate()
+                                        && sample.sentMillis.equals(sentMillis)
+                                        && sample.ageMillis == 0
+                                ? new Sample(sample.sensor, sample.value, sentMillis, 0, uplink.receivedMillis())
+                                : sample);
             } catch (Unusable why) {
                 problems.accept(why.getMessage() + " (sensor " + quantity.sensor + ")");
             } catch (Refusal why) {

@@ -120,7 +120,19 @@ public final class MqttBridge implements AutoCloseable {
         // The durable subscription gets the same message, and reports what is wrong with it.
         for (Sample sample : reader.read(message, _ -> {})) {
             if (sample.sentMillis().isPresent()) {
-                arrivals.noteDated(sample.sensor(), sample.sentMillis().getAsLong() - sample.ageMillis(), message);
+                long takenMillis = sample.sentMillis().getAsLong() - sample.ageMillis();
+                if (!message.retained() && sample.ageMillis() == 0) {
+                    // By its own time, the durable subscription's copy loses to the message before it.
+                    arrivals.afterUndated(sample.sensor(), takenMillis)
+                            .ifPresent(millis -> queue.add(new Uploader.Entry(
+                                    new PushedReading(
+                                                    sample.sensor(),
+                                                    sample.value(),
+                                                    Math.min(millis, takenMillis + 999))
+                                            .asOf(millis),
+                                    message.origin())));
+                }
+                arrivals.noteDated(sample.sensor(), takenMillis, message);
             } else if (!message.retained()) {
                 queue.add(entryOf(sample, arrivals.dateMillis(sample.sensor(), message), message.origin()));
             }
@@ -129,7 +141,9 @@ public final class MqttBridge implements AutoCloseable {
 
     private static Uploader.Entry entryOf(Sample sample, long sentMillis, String origin) {
         return new Uploader.Entry(
-                new PushedReading(sample.sensor(), sample.value(), sentMillis - sample.ageMillis()), origin);
+                new PushedReading(sample.sensor(), sample.value(), sentMillis - sample.ageMillis())
+                        .asOf(sample.asOfMillis()),
+                origin);
     }
 
     @Override

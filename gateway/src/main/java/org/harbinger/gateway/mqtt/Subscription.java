@@ -119,10 +119,10 @@ final class Subscription implements AutoCloseable {
         LOG.info("Connected to {} as {}", broker, clientId);
         if (sessionPresent) {
             receiver.expectRepeats();
-        } else {
-            granted.clear();
         }
-        for (int i = granted.nextClearBit(0); i < filters.size(); i = granted.nextClearBit(i + 1)) {
+        // After a crash, the broker's session may be an older one that lacks some of them.
+        granted.clear();
+        for (int i = 0; i < filters.size(); i++) {
             subscribe(channel, i);
         }
     }

@@ -55,8 +55,8 @@ class ConnectionPartsTest {
             clock.advance(1000);
             pings.sent(clock.wallMillis());
         }
-        pings.answered();
-        Message message = new Message("a", new byte[0], false, pings.earliestMillis(), null);
+        pings.answered(clock.wallMillis());
+        Message message = new Message("a", new byte[0], false, pings.earliestMillis(clock.wallMillis()), null);
         ArrivalTimes times = new ArrivalTimes(clock);
 
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1000);

@@ -60,6 +60,53 @@ class MessageReaderTest {
                 .hasValue(SetClock.START_MILLIS + 200);
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 1", "3, -1740000"})
+    void anUplinkThroughASlowClockIsNoOlderThanTheFrameBeforeIt(int frame, long afterMillis) {
+        MessageReader reader = new MessageReader(
+                MessageFormat.CHIRPSTACK,
+                List.of(new TopicPattern("#")),
+                JsonPointer.compile("/deviceInfo/devEui"),
+                device -> List.of(new Quantity(device, ReplyFormat.parse("/level", "", "", "", false))));
+        String slow = CHIRPSTACK
+                .replace("08:00:00.000123", "07:31:00")
+                .replace("08:00:00.200", "08:01:00")
+                .replace("'fCnt': 4", "'fCnt': " + frame);
+        assertThat(reader.read(message("any", CHIRPSTACK), problems::add)).hasSize(1);
+
+        for (int copy = 0; copy < 2; copy++) {
+            assertThat(reader.read(message("any", slow), problems::add))
+                    .containsExactly(new Sample(
+                            "0101",
+                            1.3,
+                            OptionalLong.of(SetClock.START_MILLIS + afterMillis),
+                            0,
+                            SetClock.START_MILLIS + 60_000));
+        }
+        assertThat(reader.read(message("any", CHIRPSTACK), problems::add))
+                .containsExactly(new Sample("0101", 1.3, EIGHT, 0));
+    }
+
+    @Test
+    void aPathFromTheTopMayLeadOutsideThePayload() {
+        String uplink = CHIRPSTACK.replace("'rssi'", "'gwTime': 1799999980, 'rssi'");
+
+        assertThat(read(MessageFormat.CHIRPSTACK, "/object/level", "/rxInfo/0/gwTime", uplink))
+                .containsExactly(new Sample("0101", 1.3, OptionalLong.of(SetClock.START_MILLIS - 20_000), 0));
+        assertThat(read(MessageFormat.CHIRPSTACK, "/data", "", uplink.replace("qg==", "1234")))
+                .as("the raw frame is not a member that the payload lacks")
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nan", "NaN", "-inf", "Infinity"})
+    void aFailedMeasurementCostsNoOtherValue(String failed) {
+        String body = "{'id': 'a nan, b', 'heat': " + failed + ", 'level': 7, 'time': 1800000000}";
+
+        assertThat(read(MessageFormat.JSON, "/level", "", body)).containsExactly(new Sample("a nan, b", 7, EIGHT, 0));
+        assertThat(read(MessageFormat.JSON, "/heat", "", body)).isEmpty();
+    }
+
     @Test
     void joinsAndMacFramesAreNeitherReadingsNorProblems() {
         assertThat(read(
@@ -224,15 +271,44 @@ class MessageReaderTest {
         ArrivalTimes arrivals = new ArrivalTimes(clock);
         long start = clock.wallMillis();
         Pings pings = new Pings(start);
-        Function<String, Long> dateOf = sensor ->
-                arrivals.dateMillis(sensor, new Message("any", new byte[0], false, pings.earliestMillis(), null));
+        Function<String, Long> dateOf = sensor -> arrivals.dateMillis(
+                sensor, new Message("any", new byte[0], false, pings.earliestMillis(clock.wallMillis()), null));
 
         assertThat(Stream.of("a", "a", "b").map(dateOf)).containsExactly(start, start + 1, start);
         clock.advance(3_600_000);
         assertThat(dateOf.apply("a")).isEqualTo(start + 2);
         pings.sent(clock.wallMillis());
-        pings.answered();
+        pings.answered(clock.wallMillis());
         assertThat(dateOf.apply("a")).isEqualTo(clock.wallMillis());
+    }
+
+    @Test
+    void anUndatedMessageIsDatedByItsArrivalOnlyWhileThePingsAreOnTime() {
+        Pings pings = new Pings(0);
+        pings.sent(1_000);
+        pings.answered(1_020);
+
+        assertThat(pings.earliestMillis(1_900)).isEqualTo(1_880);
+        pings.sent(2_000);
+        assertThat(pings.earliestMillis(2_500)).isEqualTo(1_000);
+        pings.answered(9_000);
+        assertThat(pings.earliestMillis(9_500)).isEqualTo(2_000);
+    }
+
+    @Test
+    void aTimeInWholeSecondsFollowsAnUndatedMessageOfThatSecond() {
+        SetClock clock = new SetClock();
+        ArrivalTimes arrivals = new ArrivalTimes(clock);
+        long second = clock.wallMillis();
+        clock.advance(300);
+        Message message = new Message("any", new byte[0], false, clock.wallMillis(), null);
+        assertThat(arrivals.dateMillis("a", message)).isEqualTo(second + 300);
+
+        assertThat(arrivals.afterUndated("a", second)).hasValue(second + 301);
+        assertThat(arrivals.afterUndated("a", second - 1000)).isEmpty();
+        assertThat(arrivals.afterUndated("a", second + 100)).isEmpty();
+        arrivals.noteDated("a", second, message);
+        assertThat(arrivals.afterUndated("a", second)).isEmpty();
     }
 
     private List<Sample> read(MessageFormat format, String valuePath, String timePath, String body) {

@@ -104,6 +104,20 @@ class MqttBridgeTest {
         assertThat(await(Packets.SUBSCRIBE)).isEqualTo(request);
     }
 
+    @Test
+    void aSessionThatTheBrokerHasKeptIsSubscribedAgain() throws Exception {
+        byte[] request = await(Packets.SUBSCRIBE);
+        send(0x90, "\0\1\0\1");
+        connecting.get();
+        socket.close();
+        socket = listener.accept();
+        assertThat(await(Packets.CONNECT)).isNotEmpty();
+
+        send(0x20, "\1\0\0");
+
+        assertThat(await(Packets.SUBSCRIBE)).isEqualTo(request);
+    }
+
     private void greet() throws IOException {
         assertThat(await(Packets.CONNECT)).endsWith("bridge".getBytes(ISO_8859_1));
         send(0x20, "\0\0\0");

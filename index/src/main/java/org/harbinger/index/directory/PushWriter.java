@@ -278,10 +278,27 @@ final class PushWriter {
 
     /** Sensors that are not registered, or are in the middle of a change. That is finished for the next try. */
     private CompletableFuture<List<Optional<Verdict>>> homeless(List<Addressed> batch, Topology topology) {
+        if (!topology.gateways().isEmpty()) {
+            return homeless(batch, topology, false);
+        }
+        // Sensors that only push need no gateway, so only the directory can show that the cluster is empty.
+        return Futures.gather(
+                        topology.directoryGroups(),
+                        group -> Futures.attempt(() -> directory.page(group.getDirectoryPartition(), 0, 1)))
+                .handle((rows, failure) ->
+                        failure != null || metadata.topology().version() != topology.version()
+                                ? CompletableFuture.completedFuture(
+                                        Collections.nCopies(batch.size(), Optional.<Verdict>empty()))
+                                : homeless(batch, topology, rows.isEmpty()))
+                .thenCompose(verdicts -> verdicts);
+    }
+
+    private CompletableFuture<List<Optional<Verdict>>> homeless(
+            List<Addressed> batch, Topology topology, boolean isEmpty) {
         List<Optional<Verdict>> verdicts = batch.stream()
                 .map(one -> one.row.hasHome() || one.row.hasIntent() || new ClosedParts(topology).isRestoreUnderWay()
                         ? Optional.<Verdict>empty()
-                        : Verdict.refused(absenceOf(one.row, topology)))
+                        : Verdict.refused(absenceOf(one.row, topology, isEmpty)))
                 .toList();
         List<Row> changing = batch.stream()
                 .map(Addressed::row)
@@ -293,14 +310,14 @@ final class PushWriter {
                 : handover.finish(changing, new RetryDeadline(host, TRY_NANOS)).handle((_, _) -> verdicts);
     }
 
-    private static Refusal absenceOf(Row row, Topology topology) {
+    private static Refusal absenceOf(Row row, Topology topology, boolean isEmpty) {
         MissingSensors missing = new MissingSensors(topology);
         return missing.mayBeLost(row)
                 ? missing.absenceOf(row)
                 : new Refusal(
                         Refusal.Code.NOT_FOUND,
                         "id",
-                        topology.gateways().isEmpty() ? PushedReading.CLUSTER_IS_EMPTY : "no sensor has this id");
+                        isEmpty ? PushedReading.CLUSTER_IS_EMPTY : "no sensor has this id");
     }
 
     /** A failure that may pass leaves only this shard's pushes for the next try. */
