@@ -21,6 +21,7 @@ import org.harbinger.gateway.mqtt.MessageFormat;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MqttBridge;
 import org.harbinger.gateway.push.ClusterDates;
+import org.harbinger.gateway.push.OwnReadsFirst;
 import org.harbinger.gateway.push.SiblingPushes;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.protocol.Relay;
@@ -175,7 +176,7 @@ final class GatewayCommand implements Callable<Integer> {
                 DeviceRadio radio = new DeviceRadio(
                         list.contents(),
                         relay.settings(own.secret(), sourceTrusted),
-                        siblings,
+                        new OwnReadsFirst(siblings, host.clock()),
                         host.eventLoops(),
                         host.clock())) {
             if (ClusterOptions.canPush()) {

@@ -1,10 +1,8 @@
 package org.harbinger.client;
 
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.harbinger.api.PushedReading;
@@ -44,15 +42,12 @@ public final class Pusher {
         return SplitBatches.sendReadings(jsonLines.clone(), this::send); // The caller may use its buffer again.
     }
 
-    /** A server's Unix time, cut to whole seconds, for a sender that dates readings by its own clock. */
-    public CompletableFuture<Long> serverMillis() {
-        return post(
-                new byte[0],
-                (reply, server, sentNanos) -> DateTimeFormatter.RFC_1123_DATE_TIME
-                        .parse(
-                                Objects.requireNonNull(reply.header("date"), "the server's reply has no Date"),
-                                Instant::from)
-                        .toEpochMilli());
+    /** The servers' Unix time, cut to whole seconds, for a sender that dates readings by its own clock. Servers up to 0.3.0 give none. */
+    public CompletableFuture<OptionalLong> serverMillis() {
+        return post(new byte[0], (reply, server, sentNanos) -> {
+            String seconds = reply.header(PushLines.TIME_HEADER);
+            return seconds == null ? OptionalLong.empty() : OptionalLong.of(1000 * Long.parseLong(seconds));
+        });
     }
 
     private CompletableFuture<BulkReport> send(byte[] jsonLines) {

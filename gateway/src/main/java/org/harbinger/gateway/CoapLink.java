@@ -62,7 +62,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
 
     /** Takes a device's report, and says whether to accept it. */
     interface Reports {
-        void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept);
+        void heard(String sensor, long seq, Optional<Answer> report, boolean isLast, Consumer<Boolean> accept);
     }
 
     /** What came of a request with an arm or a cancel. */
@@ -108,6 +108,9 @@ final class CoapLink implements DeviceLink, AutoCloseable {
     /** Answers that came apart from their acknowledgements. A device repeats one until it hears ours (RFC 7252, 4.5). */
     private final Recent<MessageOf> taken;
 
+    /** Requests whose answers did not come in their acknowledgements. A late copy of one looks like a last report. */
+    private final Recent<Key> mayYetAnswer;
+
     CoapLink(InetSocketAddress own, Tokens tokens, Clock clock, Addresses addresses, Reports reports)
             throws IOException {
         this.addresses = addresses;
@@ -116,6 +119,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         this.clock = clock;
         this.inTransit = new Recent<>(clock, LONGEST_TRANSIT_MILLIS);
         this.taken = new Recent<>(clock, Observation.EXCHANGE_LIFETIME_MILLIS);
+        this.mayYetAnswer = new Recent<>(clock, Observation.EXCHANGE_LIFETIME_MILLIS);
         this.tokens = tokens;
         this.reports = reports;
         socket.start(this::receive);
@@ -251,6 +255,12 @@ final class CoapLink implements DeviceLink, AutoCloseable {
             if (next != null && !exchange.acknowledged) {
                 inTransit.add(key);
             }
+            if (request.isConfirmable()
+                    && exchange.answer()
+                            .filter(answer -> answer.getType() == CoAP.Type.ACK)
+                            .isEmpty()) {
+                mayYetAnswer.add(key);
+            }
             return exchange;
         } finally {
             if (exchanges.remove(key, exchange) && next != null) {
@@ -312,7 +322,10 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                 goesOn
                         ? observation.seqOf(response.getOptions().getObserve(), response.getMID(), nowMillis())
                         : observation.end(),
-                goesOn ? Optional.of(answerIn(response, OptionalLong.empty())) : Optional.empty(),
+                goesOn || (response.isSuccess() && !mayYetAnswer.contains(key))
+                        ? Optional.of(answerIn(response, OptionalLong.empty()))
+                        : Optional.empty(),
+                !goesOn,
                 accepted -> socket.answer(response, key.device(), accepted));
     }
 

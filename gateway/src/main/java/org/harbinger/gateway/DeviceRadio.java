@@ -44,7 +44,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     public record Settings(Duration patience, InetSocketAddress coapAddress, String secret, TlsFiles tls) {}
 
     private final Duration patience;
-    private final Consumer<PushedReading> siblingValues;
+    private final Siblings siblingValues;
     private final SampleClock clock;
     private final Addresses addresses;
     private final HttpLink http;
@@ -55,11 +55,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     /** {@code siblingValues} takes what a reply says of the sensors that were not asked for, and must not block. */
     public DeviceRadio(
-            Map<String, Device> devices,
-            Settings settings,
-            Consumer<PushedReading> siblingValues,
-            EventLoopGroup loops,
-            Clock clock)
+            Map<String, Device> devices, Settings settings, Siblings siblingValues, EventLoopGroup loops, Clock clock)
             throws IOException {
         this(devices, settings, siblingValues, loops, clock, new Addresses());
     }
@@ -67,7 +63,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     DeviceRadio(
             Map<String, Device> devices,
             Settings settings,
-            Consumer<PushedReading> siblingValues,
+            Siblings siblingValues,
             EventLoopGroup loops,
             Clock clock,
             Addresses addresses)
@@ -105,7 +101,15 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     @Override
+    public String whyUnreached(String sensor) {
+        return devices.isLeftOut(sensor)
+                ? "another row of the device list has the sensor's url, and not its device"
+                : "";
+    }
+
+    @Override
     public CompletableFuture<?> prepare(String sensor) {
+        siblingValues.reading(sensor);
         Device device = devices.of(sensor);
         return device == null ? CompletableFuture.allOf() : addresses.lookUp(device.url());
     }
@@ -140,22 +144,28 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         });
     }
 
-    /**
-     * A fault holds as of the answer, whatever the time of a sample beside it. A value is left out if servers would not take it from a
-     * read. A boolean goes as one, since only they know whether its kind has two states.
-     */
+    /** A boolean goes as one, since only the servers know whether its kind has two states. */
     private void share(String sibling, Reply reply, long sentMillis, long cachedMillis) {
-        if (reply.result() == Result.RESULT_OUT_OF_SERVICE) {
-            if (cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
-                siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - cachedMillis));
-            }
-            return;
+        long ageMillis = reply.ageMillis().orElse(0);
+        if (hasUsefulValue(reply)) {
+            siblingValues.offer(
+                    new PushedReading(sibling, reply.value(), sentMillis - ageMillis, reply.isBoolean()),
+                    1_000_000 * Math.max(0, clock.wallMillis() - sentMillis));
+        } else if (reply.result() == Result.RESULT_OUT_OF_SERVICE && cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
+            // A fault with no time holds as of the answer. One beside a stored sample began just after that, at the
+            // earliest.
+            long agoMillis = ageMillis == Payload.UNKNOWN_AGE_MILLIS ? cachedMillis : Math.max(0, ageMillis - 1);
+            siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - agoMillis));
         }
-        long ageMillis =
-                reply.ageMillis().orElse(reply.result() == Result.RESULT_READING ? 0 : Payload.UNKNOWN_AGE_MILLIS);
-        if (ageMillis <= Payloads.OLDEST_USEFUL_MILLIS && Double.isFinite(reply.value())) {
-            siblingValues.accept(new PushedReading(sibling, reply.value(), sentMillis - ageMillis, reply.isBoolean()));
-        }
+    }
+
+    /** Whether servers would learn from it as the answer to a read. */
+    private static boolean hasUsefulValue(Reply reply) {
+        return Double.isFinite(reply.value())
+                && (reply.result() == Result.RESULT_READING
+                        || (reply.result() == Result.RESULT_STALE_READING
+                                && reply.ageMillis().orElse(Payload.UNKNOWN_AGE_MILLIS)
+                                        <= Payloads.OLDEST_USEFUL_MILLIS));
     }
 
     @Override
@@ -178,12 +188,13 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         listener = next;
     }
 
-    private void heard(String sensor, long seq, Optional<Answer> report, Consumer<Boolean> accept) {
+    private void heard(String sensor, long seq, Optional<Answer> report, boolean isLast, Consumer<Boolean> accept) {
         Device device = devices.of(sensor);
         if (device == null) {
             accept.accept(false);
         } else {
-            Objects.requireNonNull(listener).heard(sensor, seq, replyIn(device, report, clock.wallMillis()), accept);
+            Reply reply = replyIn(device, report, clock.wallMillis());
+            Objects.requireNonNull(listener).heard(sensor, seq, isLast ? reply.with(Hold.ENDED) : reply, accept);
         }
     }
 
@@ -211,6 +222,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             try {
                 reply = read(sensor, device, asking);
             } finally {
+                siblingValues.read(sensor, hasUsefulValue(reply));
                 done.accept(reply);
             }
         });

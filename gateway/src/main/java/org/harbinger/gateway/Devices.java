@@ -3,10 +3,12 @@ package org.harbinger.gateway;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -29,6 +31,8 @@ final class Devices {
 
     private final Map<String, Listed> bySensor = new HashMap<>();
 
+    private final Set<String> leftOut = new HashSet<>();
+
     /** Leaves each URL to the first of its ids in sorted order, so that the order of the rows does not matter. */
     Devices(Map<String, Device> listed) {
         Map<Resource, List<String>> byResource = new HashMap<>();
@@ -38,6 +42,7 @@ final class Devices {
                 sharers.add(id);
                 bySensor.put(id, new Listed(device, sharers));
             } else {
+                leftOut.add(id);
                 LOG.warn(
                         "{} has the same url as {}, and will not be read unless both have the same device",
                         id,
@@ -50,6 +55,11 @@ final class Devices {
     Device of(String sensor) {
         Listed listed = bySensor.get(sensor);
         return listed == null ? null : listed.device;
+    }
+
+    /** Whether it is listed, but with the URL of another. */
+    boolean isLeftOut(String sensor) {
+        return leftOut.contains(sensor);
     }
 
     boolean isAt(String sensor, URI url) {

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** How old an HTTP answer's headers say that it is (RFC 9110, 6.6.1 and 8.8.2; RFC 9111, 5.1). The oldest counts. */
 final class HeaderAge {
     /** An age or a date that cannot be read counts as too great to be of use. */
-    private static final long UNREADABLE_MILLIS = 1000L * Integer.MAX_VALUE;
+    static final long UNREADABLE_MILLIS = 1000L * Integer.MAX_VALUE;
 
     /** The warnings from 100 to 199 are about freshness (RFC 7234, 5.5). */
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
@@ -30,6 +30,10 @@ final class HeaderAge {
     /** How one cache says that it asked the device: in a word, or by RFC 9211's {@code fwd}. Any other report counts as a hit. */
     private static final Pattern MISS =
             Pattern.compile("(?i)(tcp_)?" + MISS_WORD + "([_/:-]" + MISS_WORD + ")?(\\s[^;]*)?|.*;\\s*fwd=.*|");
+
+    /** A miss in a vendor's own words, as in {@code cp3030 miss} or {@code TCP_REFRESH_MISS}, with no word for a stored copy. */
+    private static final Pattern WORDY_MISS =
+            Pattern.compile("(?i)(?!.*(hit|stale|old|updating|=))(.*[^a-z])?miss([^a-z].*)?");
 
     /** A cache that has forwarded a request may still answer from its store, or with the answer to an earlier request. */
     private static final Pattern REUSED = Pattern.compile("(?i);\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
@@ -81,7 +85,7 @@ final class HeaderAge {
             return REUSED.matcher(header.getValue()).find()
                     || !Stream.of(header.getValue().split(",", -1))
                             .map(String::strip)
-                            .allMatch(MISS.asMatchPredicate());
+                            .allMatch(MISS.asMatchPredicate().or(WORDY_MISS.asMatchPredicate()));
         }
         return CACHE_HITS.matcher(header.getKey()).matches()
                 && header.getValue().matches(".*[1-9].*");

@@ -1,6 +1,7 @@
 package org.harbinger.gateway;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -44,6 +45,9 @@ import org.harbinger.runtime.NettyTransport;
 final class HttpLink implements DeviceLink {
     private static final int MAX_BODY_BYTES = 65_536;
     private static final Pattern TEXT_TYPE = Pattern.compile("(?i)text/.*|.*(json|javascript) *");
+
+    /** How long the rest of a number may follow the stated end of a body, if the device does not close. */
+    private static final long SURPLUS_WAIT_MILLIS = 50;
 
     private final Bootstrap bootstrap;
     private final Clock clock;
@@ -110,6 +114,9 @@ final class HttpLink implements DeviceLink {
         private final long sentMillis;
         private final CompletableFuture<Optional<Answer>> answer;
 
+        /** The answer, unless its number goes on. */
+        private Optional<Answer> received = Optional.empty();
+
         Exchange(Device device, long sentMillis, CompletableFuture<Optional<Answer>> answer) {
             this.device = device;
             this.sentMillis = sentMillis;
@@ -137,7 +144,41 @@ final class HttpLink implements DeviceLink {
             if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
                 return;
             }
-            answer.complete(Optional.of(answerIn(response)));
+            received = Optional.of(answerIn(response));
+            ByteBuf body = response.content();
+            if (body.isReadable()
+                    && isPartOfNumber(body.getByte(body.writerIndex() - 1))
+                    && context.channel().isActive()) {
+                context.pipeline().remove(HttpClientCodec.class); // It hands on the bytes that it has left.
+                context.executor()
+                        .schedule(() -> answer.complete(received), SURPLUS_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+            } else {
+                answer.complete(received);
+            }
+        }
+
+        /** Many devices send a line break that their length leaves out, which does no harm. */
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+            if (message instanceof ByteBuf surplus && surplus.isReadable()) {
+                answer.complete(
+                        isPartOfNumber(surplus.readByte())
+                                ? Optional.of(Answer.flawed("the reply is longer than its Content-Length"))
+                                : received);
+            }
+            super.channelRead(context, message);
+        }
+
+        private static boolean isPartOfNumber(byte character) {
+            return "0123456789.eE".indexOf(character) >= 0;
+        }
+
+        /** Some servers give a range of rows, or one that covers the whole body. */
+        private static boolean isPart(FullHttpResponse response) {
+            String range = response.headers().get(HttpHeaderNames.CONTENT_RANGE, "");
+            return range.matches("(?i)bytes\\b.*")
+                    && !range.matches(
+                            "(?i)bytes[ =]0-\\d+/" + response.content().readableBytes());
         }
 
         private Answer answerIn(FullHttpResponse response) {
@@ -156,6 +197,9 @@ final class HttpLink implements DeviceLink {
             if (!response.status().equals(HttpResponseStatus.OK)) {
                 return Answer.flawed(
                         "the reply has the HTTP status " + response.status().code());
+            }
+            if (isPart(response)) {
+                return Answer.flawed("the reply's Content-Range shows that it is only a part");
             }
             if (!isText(response)) {
                 return Answer.flawed("the reply's Content-Type is neither text nor JSON");
@@ -176,7 +220,7 @@ final class HttpLink implements DeviceLink {
         /** A body with no stated length is decoded just before this, which is after the channel's close future. */
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            answer.complete(Optional.empty());
+            answer.complete(received);
         }
 
         @Override
@@ -189,7 +233,7 @@ final class HttpLink implements DeviceLink {
             answer.complete(
                     cause instanceof TooLongFrameException
                             ? Optional.of(Answer.flawed("the reply has over " + MAX_BODY_BYTES + " bytes"))
-                            : Optional.empty());
+                            : received);
             context.close();
         }
     }

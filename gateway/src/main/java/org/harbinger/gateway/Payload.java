@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -36,6 +37,9 @@ public final class Payload {
             .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
             .build();
 
+    private static final Pattern TEXT_OR_NON_NUMBER =
+            Pattern.compile("(?is)\"(?:[^\"\\\\]++|\\\\.)*+\"?|(-?\\b(?:nan|inf|infinity|ovf))(?=\\s*+[,}\\]])");
+
     private final JsonNode root;
     private final ReplyFormat format;
 
@@ -47,7 +51,7 @@ public final class Payload {
     public static JsonNode parse(byte[] body) throws Unusable {
         JsonNode root;
         try {
-            root = JSON.readTree(body);
+            root = JSON.readTree(withNonNumbersQuoted(body));
         } catch (JacksonException _) {
             throw new Unusable("is neither a number nor valid JSON");
         }
@@ -56,6 +60,14 @@ public final class Payload {
             throw new Unusable("is binary");
         }
         return root;
+    }
+
+    /** Firmware prints a failed measurement as {@code nan}, which must not cost the values beside it. As a text, it is still no value. */
+    private static byte[] withNonNumbersQuoted(byte[] body) {
+        return TEXT_OR_NON_NUMBER
+                .matcher(new String(body, StandardCharsets.ISO_8859_1))
+                .replaceAll(found -> found.group(1) == null ? "$0" : "\"$1\"")
+                .getBytes(StandardCharsets.ISO_8859_1);
     }
 
     /** NaN if the device is out of service. */

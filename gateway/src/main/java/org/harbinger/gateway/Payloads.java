@@ -82,6 +82,10 @@ final class Payloads {
 
     private static Reply aged(double value, long ageMillis) {
         Reply reply = Reply.aged(value, ageMillis);
+        if (ageMillis >= HeaderAge.UNREADABLE_MILLIS) {
+            return reply.withProblem(
+                    "a header such as X-Cache or Age shows that the reply may be cached, and not for how long");
+        }
         return ageMillis > OLDEST_USEFUL_MILLIS
                 ? reply.withProblem("the reply or its headers make the value over an hour old")
                 : reply;

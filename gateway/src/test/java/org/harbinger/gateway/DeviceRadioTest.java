@@ -216,6 +216,31 @@ class DeviceRadioTest {
     }
 
     @Test
+    void aNumberThatItsHeadersCutShortIsNoReading() throws Exception {
+        String head = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n";
+        for (String rest : List.of("\r\n71", "\r\n7.5", "Content-Range: bytes 0-0/2\r\n\r\n7")) {
+            assertThat(readHttpBytes(head + rest, false).problem()).as(rest).contains("Content-");
+        }
+        for (String rest : List.of(
+                "\r\n7",
+                "\r\n7\r\n",
+                "\r\n7\0",
+                "Content-Range: bytes 0-0/1\r\n\r\n7",
+                "Content-Range: 0-0/*\r\n\r\n7")) {
+            assertThat(readHttpBytes(head + rest, false)).as(rest).isEqualTo(Reply.fresh(7));
+        }
+    }
+
+    @Test
+    void aRowWithAnothersUrlIsNotCalledUnlisted() throws IOException {
+        URI url = URI.create("http://127.0.0.1/bikes");
+        try (DeviceRadio radio = radio(Map.of("a", url, "b", url), Duration.ofSeconds(4))) {
+            assertThat(radio.whyUnreached("b")).contains("url");
+            assertThat(radio.whyUnreached("c")).isEmpty();
+        }
+    }
+
+    @Test
     void aLongHttpAnswerIsReadUpToItsLimit() throws Exception {
         String head = "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n";
         assertThat(readHttpBytes(head.formatted(65_536) + "7" + " ".repeat(65_535), false))
@@ -254,6 +279,8 @@ class DeviceRadioTest {
                 "Warning: 299 - \"Deprecated, 110 days left\"",
                 "X-Cache: MISS from hit.example",
                 "X-Cache-Hits: 0",
+                "X-Cache: cp3030 miss, cp1066 miss",
+                "X-Cache: TCP_REFRESH_MISS/200",
                 "X-Cache: PRIVATE_NOSTORE",
                 "CF-Cache-Status: NONE/UNKNOWN",
                 "X-Cache-Status: disabled",

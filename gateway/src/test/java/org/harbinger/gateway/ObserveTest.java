@@ -385,10 +385,30 @@ class ObserveTest implements Radio.Listener {
             assertThat(reply.join().value()).isEqualTo(1);
 
             device.send(CoAP.Type.NON, 12, null, "1");
-            assertThat(heard.take()).as("the device ended it").isEqualTo(new Heard(66, Reply.NONE));
+            assertThat(heard.take())
+                    .as("the device ended it")
+                    .isEqualTo(new Heard(66, Reply.fresh(1).with(Radio.Hold.ENDED)));
             device.send(CoAP.Type.CON, 13, 6, "4");
             assertThat(device.receive().getType()).isEqualTo(CoAP.Type.RST);
             assertThat(heard).isEmpty();
+        }
+    }
+
+    @Test
+    void aLateAnswerToACancelIsNotTakenForALastReport() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            CompletableFuture<Reply> reply = send(radio, 1, CANCEL);
+            device.acknowledge(device.receive());
+            device.send(CoAP.Type.NON, 11, null, "7");
+            reply.join();
+            reply = send(radio, 65, ARM);
+            device.send(CoAP.Type.ACK, device.receive().getMID(), 1, "2");
+            reply.join();
+
+            device.send(CoAP.Type.NON, 11, null, "7");
+
+            assertThat(heard.take()).isEqualTo(new Heard(66, Reply.NONE.with(Radio.Hold.ENDED)));
         }
     }
 

@@ -44,7 +44,7 @@ class SharedEndpointTest {
                         new Tokens("k"),
                         RealHost.CLOCK,
                         new Addresses(),
-                        (_, _, _, _) -> {})) {
+                        (_, _, _, _, _) -> {})) {
             Thread.ofPlatform().daemon().start(() -> serve(proxy));
             URI armed = URI.create("coap://127.0.0.1:" + proxy.getLocalPort() + "/one");
             var _ = link.arm("s", armed, 1, arm, PATIENCE, _ -> {});

@@ -35,10 +35,10 @@ class SharedReplyTest {
     }
 
     @Test
-    void aFaultHoldsAsOfTheAnswer() throws IOException {
+    void aFaultHoldsFromJustAfterItsTimeOrElseAsOfTheAnswer() throws IOException {
         assertThat(shared("{'ok': false}")).containsExactly(PushedReading.outOfService("air", NOW));
         assertThat(shared("{'ok': false, 'air': 3, 'at': 1799999990}"))
-                .containsExactly(PushedReading.outOfService("air", NOW));
+                .containsExactly(PushedReading.outOfService("air", NOW - 10_000 + 1));
     }
 
     @Test

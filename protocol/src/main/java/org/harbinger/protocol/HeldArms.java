@@ -155,7 +155,10 @@ final class HeldArms {
         held.heardMillis = nowMillis;
         boolean broken =
                 held.idleReports >= MOST_IDLE_REPORTS || (!affordable && (isNews || held.repeats > MOST_REPEATS));
-        held.over = wasOver || broken || seq == held.probeSeq + held.arm.getMostReports();
+        held.over = wasOver
+                || broken
+                || reply.hold().equals(Radio.Hold.ENDED)
+                || seq == held.probeSeq + held.arm.getMostReports();
         Arming arming = broken ? Arming.ARMING_BROKEN : held.over ? Arming.ARMING_ENDED : Arming.ARMING_ARMED;
         boolean worthTelling = !held.told && (isNews || broken);
         held.told |= worthTelling && held.over;

@@ -12,6 +12,11 @@ public interface Radio {
     /** Whether there is such a sensor. This must not contact it. */
     boolean reaches(String sensor);
 
+    /** For the operator: why it does not reach a sensor that it knows of, or else nothing. */
+    default String whyUnreached(String sensor) {
+        return "";
+    }
+
     /**
      * Does what may delay a transmission, such as looking up a name, without contacting the sensor. A probe joins the queue
      * only when this has ended, within a bounded time and on any thread, so its deadline and airtime are judged afterwards.
@@ -75,6 +80,10 @@ public interface Radio {
         public static final Hold UNKNOWN = new Hold(Arming.ARMING_UNKNOWN, 0, 0);
         public static final Hold ARMED = new Hold(Arming.ARMING_ARMED, 0, 0);
         public static final Hold CANCELLED = new Hold(Arming.ARMING_CANCELLED, 0, 0);
+
+        /** Marks a report after which the sensor sends no more. */
+        public static final Hold ENDED = new Hold(Arming.ARMING_ENDED, 0, 0);
+
         public static final Hold REFUSED = new Hold(Arming.ARMING_REFUSED, 0, 0);
 
         /** A report and the four repeats of RFC 7252, 4.8. */

@@ -269,7 +269,8 @@ public final class Relay implements Receiver {
         }
         byDeadline.add(job);
         if (!radio.reaches(probe.getSensor())) {
-            refusals.addOutcomes(finish(job, unsent(Result.RESULT_UNKNOWN_SENSOR)));
+            refusals.addOutcomes(finish(
+                    job, unsent(Result.RESULT_UNKNOWN_SENSOR).withProblem(radio.whyUnreached(probe.getSensor()))));
             return;
         }
         CompletableFuture<?> prepared = radio.prepare(probe.getSensor());

@@ -52,6 +52,11 @@ class PushDateTest {
                         .singleElement()
                         .asString()
                         .contains("Jun 2021");
+                assertThat(Instant.ofEpochSecond(reply.headers()
+                                        .firstValueAsLong("Harbinger-Time")
+                                        .orElseThrow())
+                                .toString())
+                        .startsWith("2021-06");
             }
         }
     }

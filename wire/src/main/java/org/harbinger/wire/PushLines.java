@@ -11,6 +11,9 @@ import tools.jackson.core.JsonGenerator;
 public final class PushLines {
     public static final String PATH = "/v1/readings";
 
+    /** In a reply, the servers' Unix time in whole seconds. A proxy may put its own time in {@code Date}. */
+    public static final String TIME_HEADER = "harbinger-time";
+
     private static final List<String> FIELDS = List.of("id", "value", "state", "out_of_service", "taken_at", "as_of");
 
     private PushLines() {}

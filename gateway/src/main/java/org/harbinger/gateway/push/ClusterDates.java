@@ -1,6 +1,7 @@
 package org.harbinger.gateway.push;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -13,13 +14,15 @@ import org.harbinger.wire.BulkReport;
  */
 public final class ClusterDates implements Uploader.Destination {
     private final Uploader.Destination cluster;
-    private final Supplier<CompletableFuture<Long>> serverMillis;
+    private final Supplier<CompletableFuture<OptionalLong>> serverMillis;
     private final LongSupplier ownMillis;
     private long aheadMillis;
 
     /** {@code serverMillis} is as {@link org.harbinger.client.Pusher#serverMillis}. */
     public ClusterDates(
-            Uploader.Destination cluster, Supplier<CompletableFuture<Long>> serverMillis, LongSupplier ownMillis) {
+            Uploader.Destination cluster,
+            Supplier<CompletableFuture<OptionalLong>> serverMillis,
+            LongSupplier ownMillis) {
         this.cluster = cluster;
         this.serverMillis = serverMillis;
         this.ownMillis = ownMillis;
@@ -28,8 +31,10 @@ public final class ClusterDates implements Uploader.Destination {
     @Override
     public CompletableFuture<BulkReport> push(List<PushedReading> readings) {
         long askedMillis = ownMillis.getAsLong();
-        return serverMillis.get().thenCompose(secondMillis -> {
-            long shiftMillis = aheadMillis(askedMillis - secondMillis - 1000, ownMillis.getAsLong() - secondMillis);
+        return serverMillis.get().thenCompose(second -> {
+            long shiftMillis = second.isEmpty()
+                    ? 0
+                    : aheadMillis(askedMillis - second.getAsLong() - 1000, ownMillis.getAsLong() - second.getAsLong());
             return cluster.push(readings.stream()
                     .map(reading -> new PushedReading(
                             reading.id(), reading.value(), reading.takenAtMillis() - shiftMillis, reading.isBoolean()))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.harbinger.api.PushedReading;
@@ -82,11 +83,12 @@ class PushQueueTest {
                 .containsOnlyOnce("Station?0 is bad", "Station?119 is bad");
     }
 
-    @Test
-    void batchesGrowWhereASmallOneIsNoQuicker() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(ints = {2200, 7000, 12_000})
+    void batchesGrowWhereASmallOneIsNoQuicker(int delayMillis) throws InterruptedException {
         List<Integer> sizes = new ArrayList<>();
         PushQueue queue = queueTo(readings -> {
-            clock.advance(2200);
+            clock.advance(delayMillis);
             sizes.add(readings.size());
             return CompletableFuture.completedFuture(new BulkReport(readings.size(), 0, 0, List.of()));
         });
@@ -154,7 +156,7 @@ class PushQueueTest {
                     pushed.addAll(readings);
                     return CompletableFuture.completedFuture(new BulkReport(1, 0, 0, List.of()));
                 },
-                () -> CompletableFuture.completedFuture(SetClock.START_MILLIS),
+                () -> CompletableFuture.completedFuture(OptionalLong.of(SetClock.START_MILLIS)),
                 clock::wallMillis);
 
         for (long stepMillis : List.of(400, 600_000)) {
@@ -166,6 +168,30 @@ class PushQueueTest {
         assertThat(pushed)
                 .map(reading -> SetClock.START_MILLIS - reading.takenAtMillis())
                 .containsExactly(609_600L, 610_000L);
+    }
+
+    @Test
+    void aClusterThatRefusesAsOfGetsItsCorrectionsAsTheLastReleaseSentThem() throws InterruptedException {
+        List<Long> dates = new ArrayList<>();
+        Uploader uploader = new Uploader(
+                readings -> {
+                    if (readings.getFirst().asOfMillis() != 0) {
+                        return CompletableFuture.completedFuture(new BulkReport(
+                                0, 0, 0, List.of(new BulkReport.RefusedLine(1, "s", "as_of", "is not a field here"))));
+                    }
+                    dates.add(readings.getFirst().takenAtMillis());
+                    return CompletableFuture.completedFuture(new BulkReport(1, 0, 0, List.of()));
+                },
+                clock,
+                events::add);
+
+        for (int value : List.of(12, 0, 0)) {
+            uploader.save(List.of(
+                    new Uploader.Entry(PushedReading.of("s", value, 1000).asOf(2000L + dates.size()), "Station s")));
+        }
+
+        assertThat(dates).containsExactly(1000L, 1001L, 1001L);
+        assertThat(events).isEmpty();
     }
 
     private PushQueue queueTo(Uploader.Destination cluster) {

@@ -33,7 +33,9 @@ public final class SensorProblems {
         if (charge.getSuperseded()) {
             return;
         }
-        String problem = close.getUnknownSensor() ? "the device list lacks the sensor" : close.getProblem();
+        String problem = close.getUnknownSensor() && close.getProblem().isEmpty()
+                ? "the device list lacks the sensor"
+                : close.getProblem();
         if (!problem.isEmpty()) {
             bySensor.putLast(close.getId(), new Cause(charge.getGateway(), problem));
             if (bySensor.size() > MOST_KEPT) {

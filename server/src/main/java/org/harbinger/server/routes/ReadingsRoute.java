@@ -30,12 +30,15 @@ public final class ReadingsRoute {
                                     node.clock(), 0, _ -> request.requireStillAllowed(), RequestArrival.Terms.NONE)
                             .byKey(key.map(ApiKey::secretHash).orElse(null))
                             .during(() -> push(node, request, gateway))
-                            .with(HttpHeaderNames.DATE, agreedDate(node));
+                            .with(HttpHeaderNames.DATE, agreedDate(node))
+                            .with(
+                                    PushLines.TIME_HEADER,
+                                    Long.toString(node.clock().wallMillis() / 1000));
                 })
                 .withBodyUpTo(JsonLines.MAX_BYTES);
     }
 
-    /** Senders date readings by it, so it is the time that judges them, which this machine's clock may be far from. */
+    /** The time that judges readings, which this machine's clock may be far from. */
     private static String agreedDate(IndexNode node) {
         return DateFormatter.format(Date.from(Instant.ofEpochMilli(node.clock().wallMillis())));
     }
