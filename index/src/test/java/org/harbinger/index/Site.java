@@ -83,8 +83,12 @@ public final class Site {
 
     /** A healthy cluster of {@code s0}, {@code s1} and so on, with 100 sensors. */
     public Site(long seed, int servers) {
+        this(seed, servers, ClusterVersion.SPOKEN);
+    }
+
+    public Site(long seed, int servers, VersionRange release) {
         this(new Simulation(seed));
-        IntStream.range(0, servers).forEach(n -> add("s" + n));
+        IntStream.range(0, servers).forEach(n -> add("s" + n).speaks = release);
         boxes.forEach(box -> box.start(seedsOf(boxes.subList(0, 3))));
         IndexNode first = boxes.getFirst().node;
         await(first.createCluster(new Founding("hash", Settings.DEFAULT.withShardSensors(50), 2)));

@@ -230,8 +230,20 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     private boolean standsFor(String givenHash, String tokenHash) {
-        return givenHash.equals(tokenHash)
-                || givenHash.equals(Secrets.hash(standIn.answer(standIn.challenge(tokenHash))));
+        return givenHash.equals(tokenHash) || isStandIn(givenHash, tokenHash);
+    }
+
+    private boolean isStandIn(String givenHash, String tokenHash) {
+        return givenHash.equals(Secrets.hash(standIn.answer(standIn.challenge(tokenHash))));
+    }
+
+    /** Whether an {@code Authorization} header holds a {@link StandInToken} for the token in force. */
+    boolean holdsStandIn(@Nullable String authorization) {
+        return authorization != null
+                && isBearer(authorization)
+                && isStandIn(
+                        Secrets.hash(authorization.substring(BEARER.length()).strip()),
+                        node.topology().operatorTokenHash());
     }
 
     private String checkApp(Topology metadata, @Nullable String secret) {

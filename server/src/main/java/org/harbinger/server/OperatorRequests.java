@@ -104,7 +104,7 @@ final class OperatorRequests implements AutoCloseable {
                     .join();
         }
         arrival.requireToken(node.topology().operatorTokenHash());
-        return arrival;
+        return arrival.byCredentials(gatekeeper.holdsStandIn(authorization));
     }
 
     @Override

@@ -268,7 +268,8 @@ final class ForcedRecovery {
         List<Holder> sources = found.last().holders(group).stream()
                 .map(name -> metadata.topology().requireServer(name).holder())
                 .toList();
-        ByteString history = watch.historyWithRecovery(host.newRandom().nextLong(), lost, sources);
+        ByteString history =
+                watch.historyWithRecovery(host.newRandom().nextLong(), lost, sources, arrival.isByCredentials());
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
                 .setRecovered(metadata.topology().since(0))
@@ -318,6 +319,20 @@ final class ForcedRecovery {
         });
     }
 
+    /** A step that gives something up. It needs the caller's token to be in force, or else the next that the caller chose. */
+    private CompletableFuture<Topology> editAsCaller(Function<Topology, List<Entry>> change) {
+        return metadata.edit(deadline(), seen -> {
+            try {
+                if (!seen.operatorTokenHash().equals(newTokenHash)) {
+                    arrival.requireToken(seen.operatorTokenHash());
+                }
+            } catch (Refusal replaced) {
+                throw epoch == 0 ? replaced : replaced.inDoubt();
+            }
+            return change.apply(seen);
+        });
+    }
+
     /**
      * Gives this server a replica of the metadata to go on from, if it runs only so that its written-off files can be read. In
      * a real cluster, a server's copy of the metadata may be too far behind to go on from.
@@ -337,7 +352,7 @@ final class ForcedRecovery {
     }
 
     private CompletableFuture<Void> enter(Outset outset, List<GroupEntry> stuck) {
-        return metadata.edit(deadline(), seen -> {
+        return editAsCaller(seen -> {
                     List<Entry> entries = Recoveries.outset(seen, outset, stuck);
                     epoch = entries.getFirst().getCluster().getEpoch();
                     return entries;
@@ -377,13 +392,13 @@ final class ForcedRecovery {
     private CompletableFuture<?> recoverGroups(Findings found) {
         List<GroupEntry> left =
                 found.stuck().stream().filter(group -> !found.isGone(group)).toList();
-        return metadata.edit(deadline(), seen -> {
+        return editAsCaller(seen -> {
                     List<Entry> entries = new ArrayList<>(List.of(Entries.of(Recoveries.heldBy(epoch, seen))));
                     entries.addAll(endOfDrains(seen, found.last()));
                     entries.addAll(withHoldersFirst(seen, left, found.last()));
                     return entries;
                 })
-                .thenCompose(_ -> metadata.edit(deadline(), seen -> writeOff(seen, found)))
+                .thenCompose(_ -> editAsCaller(seen -> writeOff(seen, found)))
                 .thenCompose(marked -> announcer
                         .announce(marked)
                         .thenCompose(_ -> Futures.each(

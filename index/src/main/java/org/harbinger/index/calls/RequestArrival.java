@@ -36,6 +36,7 @@ public final class RequestArrival {
     private final Terms terms;
     private @Nullable CompletableFuture<WriteOrder> order;
     private volatile @Nullable String keyHash;
+    private volatile boolean byCredentials;
     private volatile boolean sent;
 
     /**
@@ -63,6 +64,16 @@ public final class RequestArrival {
     public RequestArrival byKey(@Nullable String secretHash) {
         keyHash = secretHash;
         return this;
+    }
+
+    /** Notes whether the request carries proof of this server's private key in place of the operator's token. */
+    public RequestArrival byCredentials(boolean carriesProof) {
+        byCredentials = carriesProof;
+        return this;
+    }
+
+    public boolean isByCredentials() {
+        return byCredentials;
     }
 
     /** As {@link #requireToken}, and gives the hash of the secret that allows the request. A call that needs none gets none. */

@@ -33,14 +33,18 @@ public final class Forks {
     }
 
     public static ClusterEntry.Builder withSecondVoter(ClusterEntry cluster, long randomId) {
-        Fork.Builder fork = Fork.newBuilder().setId(randomId | 1).setEpoch(cluster.getEpoch());
+        Fork.Builder fork = Fork.newBuilder()
+                .setId(randomId | 1)
+                .setEpoch(cluster.getEpoch())
+                .setTokenHash(cluster.getOperatorTokenHash());
         return cluster.toBuilder()
                 .setHistory(of(cluster).toBuilder().addForks(fork).build().toByteString());
     }
 
     /** The history for the outset of a recovery. The metadata {@linkplain #complete completes} its last fork. */
-    public static ByteString withRecovery(History known, long randomId, List<String> lost, List<Holder> survivors) {
-        Forcing.Builder forcing = Forcing.newBuilder().addAllLostServers(lost);
+    public static ByteString withRecovery(
+            History known, long randomId, List<String> lost, List<Holder> survivors, boolean byCredentials) {
+        Forcing.Builder forcing = Forcing.newBuilder().addAllLostServers(lost).setByCredentials(byCredentials);
         survivors.forEach(survivor -> forcing.addSurvivors(ServerIdentity.entry(survivor)));
         return known.toBuilder()
                 .addForks(Fork.newBuilder().setId(randomId | 1).setForcing(forcing))
@@ -66,7 +70,7 @@ public final class Forks {
         Forcing forcing = recovery.getForcing();
         return own.version() > forcing.getMetadataVersion()
                 && !of(own.cluster()).getForksList().contains(recovery)
-                && (!own.operatorTokenHash().equals(forcing.getTokenHash())
+                && ((!forcing.getByCredentials() && !own.operatorTokenHash().equals(forcing.getTokenHash()))
                         || forcing.getSurvivorsList().stream()
                                 .allMatch(survivor -> hasLeft(ServerIdentity.holder(survivor), own)));
     }

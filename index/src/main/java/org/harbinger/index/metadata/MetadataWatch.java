@@ -156,9 +156,10 @@ public final class MetadataWatch {
     }
 
     /** This server's history, continued by a recovery of the metadata from {@code survivors}. Empty until the cluster keeps one. */
-    public ByteString historyWithRecovery(long randomId, List<String> lost, List<Holder> survivors) {
+    public ByteString historyWithRecovery(
+            long randomId, List<String> lost, List<Holder> survivors, boolean byCredentials) {
         return rpc.versions().has(ClusterVersion.SAFER_RULES)
-                ? Forks.withRecovery(roster.history(), randomId, lost, survivors)
+                ? Forks.withRecovery(roster.history(), randomId, lost, survivors, byCredentials)
                 : ByteString.EMPTY;
     }
 

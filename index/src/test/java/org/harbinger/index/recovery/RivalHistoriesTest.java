@@ -8,6 +8,8 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,28 @@ class RivalHistoriesTest {
         } else {
             assertOnlyTheRealClusterServes(List.of("s2"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldGiveWayToARecoveryByCredentialsThoughItsSurvivorHadMissedANewToken(boolean reboots) {
+        List<String> lost = List.of("s0", "s1");
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().setOperatorTokenHash("missed"));
+        lost.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::pause);
+        startAfter(cluster, List.of("s2"), 0);
+        cluster.await(new RequestArrival(cluster.clock("s2"), 0, _ -> {}, Terms.NONE)
+                .byCredentials(true)
+                .during(() -> cluster.admin().forceRecovery(lost, "real", true)));
+        sensors = cluster.register(21);
+
+        lost.forEach(
+                reboots ? cluster::start : server -> cluster.machine(server).resume());
+        cluster.runSeconds(30);
+
+        assertHeals();
     }
 
     @Test

@@ -1,0 +1,46 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.harbinger.api.Refusal;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.calls.RequestArrival;
+import org.harbinger.index.calls.RequestArrival.Terms;
+import org.harbinger.index.metadata.Topology;
+import org.junit.jupiter.api.Test;
+
+class TokenReplacedInRecoveryTest {
+    private final TestCluster cluster = new TestCluster(1, 5);
+
+    @Test
+    void shouldForceNothingOnceTheCallersTokenIsReplaced() {
+        cluster.await(cluster.admin().changeSettings(old -> old.withReplicas(3, 5)));
+        cluster.register(20);
+        cluster.runSeconds(120);
+        List<String> stopped = cluster.settle().groups().stream()
+                .filter(group -> group.holds().equals(TestCluster.KIND))
+                .findFirst()
+                .orElseThrow()
+                .members()
+                .subList(1, 3);
+        stopped.forEach(server -> cluster.machine(server).losePower());
+        cluster.runSeconds(40);
+        Topology before = cluster.node().topology();
+        Consumer<String> oldToken = hash -> {
+            if (!hash.equals(before.operatorTokenHash())) {
+                throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
+            }
+        };
+
+        CompletableFuture<?> recovery = new RequestArrival(cluster.node().clock(), 0, oldToken, Terms.NONE)
+                .during(() -> cluster.admin().forceRecovery(stopped, "", false));
+        cluster.runSeconds(1);
+        var _ = cluster.admin().setOperatorTokenHash("next"); // Its reply waits for the stuck shard.
+
+        assertThat(cluster.refusal(recovery).code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
+        assertThat(cluster.node().topology().epoch()).isEqualTo(before.epoch());
+    }
+}
