@@ -14,6 +14,7 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.index.metadata.Topology;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operator's controls. Threads, durability and failures are as for {@link Registry}. When a change completes, this
@@ -169,4 +170,10 @@ public interface Admin {
 
     /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
     CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);
+
+    /**
+     * Gives new versions to one page of the sensors that another cluster's backup lacked, and gives the next page's cursor. The end of
+     * the restore does so for any that are left, but all in one call, which takes too long if there are many.
+     */
+    CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor);
 }

@@ -32,6 +32,7 @@ import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.placement.Presplit;
 import org.harbinger.runtime.Host;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Admin} of one server. It passes each operation to the class that carries it out, unless it is one edit of the cluster's entry. */
 public final class MetadataAdmin implements Admin {
@@ -272,5 +273,10 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors) {
         return directory.restore(sensors);
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor) {
+        return directory.leapVersions(cursor);
     }
 }

@@ -1,10 +1,12 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -39,6 +41,7 @@ import org.harbinger.index.directory.wire.ShardReply;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Recoveries;
+import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.time.ServerClock;
@@ -269,11 +272,17 @@ public final class Directory implements Registry {
     @Override
     public CompletableFuture<ByteString> kindModel(String kind) {
         return metadata.serve(deadline -> deadline.retry(() -> metadata.refresh()
-                        .thenCompose(topology -> shards.read(
-                                topology.shardAt(topology.requireKind(kind).name(), 0)
-                                        .group(),
-                                ShardRead.newBuilder().setKindModel(true))))
-                .thenApply(ShardReply::getKindModel));
+                .thenCompose(topology -> firstModelAmong(
+                        topology.shardsOf(topology.requireKind(kind).name()).iterator()))));
+    }
+
+    /** A shard whose sensors are never read learns nothing, though others of its kind may have. */
+    private CompletableFuture<ByteString> firstModelAmong(Iterator<ShardRange> left) {
+        return shards.read(left.next().group(), ShardRead.newBuilder().setKindModel(true))
+                .thenApply(ShardReply::getKindModel)
+                .thenCompose(model -> model.isEmpty() && left.hasNext()
+                        ? firstModelAmong(left)
+                        : CompletableFuture.completedFuture(model));
     }
 
     /** See {@link org.harbinger.index.admin.Admin#restoreSensors}. */
@@ -331,6 +340,17 @@ public final class Directory implements Registry {
     /** For the end of a restore: the {@link VersionLeap} of the sensors that its backup lacks. */
     public CompletableFuture<?> leapVersions() {
         return leap.raiseAll();
+    }
+
+    /** See {@link org.harbinger.index.admin.Admin#leapVersions}. */
+    public CompletableFuture<Optional<String>> leapVersions(@Nullable String cursor) {
+        return metadata.serve(deadline -> deadline.retry(metadata::refresh).thenCompose(topology -> {
+            Share all = new Share(0, 1);
+            ListCursor at = ListCursor.parse(cursor, all, topology);
+            return deadline.retry(() -> partitions.page(at.partition(), at.row(), MAX_BATCH))
+                    .thenCompose(rows -> leap.raiseAmong(rows)
+                            .thenApply(_ -> Optional.ofNullable(at.next(rows.size(), MAX_BATCH, all, topology))));
+        }));
     }
 
     /** Those with no reading and a blank model. A recovery or a move takes the reading, and leaves what was learnt. */

@@ -24,20 +24,25 @@ record VersionLeap(
     }
 
     private boolean isDue(Row row) {
-        return isDue(row.getEpoch()) || Assumptions.hasUnknownPast(row, metadata.topology());
+        return (row.hasHome() || row.hasIntent())
+                && (isDue(row.getEpoch()) || Assumptions.hasUnknownPast(row, metadata.topology()));
     }
 
     /** Goes through the whole directory. */
     CompletableFuture<?> raiseAll() {
-        return !isDue(0)
-                ? Futures.done()
-                : reconciler
-                        .idsOf(row -> (row.hasHome() || row.hasIntent()) && isDue(row))
-                        .thenCompose(ids -> Futures.inSlices(
-                                ids,
-                                SLICE_ROWS,
-                                slice -> raise(slice, new RetryDeadline(host, Registry.TIMEOUT_NANOS))
-                                        .thenApply(_ -> slice)));
+        return !isDue(0) ? Futures.done() : reconciler.idsOf(this::isDue).thenCompose(this::raiseInSlices);
+    }
+
+    CompletableFuture<?> raiseAmong(List<Row> rows) {
+        return raiseInSlices(rows.stream().filter(this::isDue).map(Row::getId).toList());
+    }
+
+    private CompletableFuture<List<String>> raiseInSlices(List<String> ids) {
+        return Futures.inSlices(
+                ids,
+                SLICE_ROWS,
+                slice -> raise(slice, new RetryDeadline(host, Registry.TIMEOUT_NANOS))
+                        .thenApply(_ -> slice));
     }
 
     /** Each look at the ids finishes the intents that the last one recorded. */

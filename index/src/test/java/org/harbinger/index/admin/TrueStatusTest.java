@@ -29,6 +29,24 @@ class TrueStatusTest {
     }
 
     @Test
+    void shouldBeHealthyInADrainOnlyWhileEveryGroupHasAllItsCopies() {
+        TestCluster cluster = TestCluster.withThreeCopies(5, 5);
+        cluster.register(1_000);
+        cluster.runSeconds(60);
+        cluster.settle();
+        cluster.await(cluster.admin().drain("s4", true));
+
+        for (int look = 0; look < 600; look++) {
+            ClusterStatus status = cluster.status();
+            if (status.problems().isEmpty()) {
+                assertThat(status.groups()).allMatch(group -> group.copies() >= 3);
+            }
+            cluster.sim.runFor(Duration.ofMillis(100));
+        }
+        assertThat(cluster.settle().servers().getLast().state()).isEqualTo("drained");
+    }
+
+    @Test
     void shouldNotCallARestoreUnfinishedThatEndedJustBeforeAPowerCut() {
         TestCluster cluster = new TestCluster(5, 3);
         cluster.await(cluster.admin().markRestore(true));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.Registered;
@@ -62,6 +63,33 @@ class RestoreBesideSensorsTest {
         backup.restoreInto(cluster);
 
         assertThat(stored().reading()).isNotNull();
+    }
+
+    /** A backup saves what this gives, and a restore replaces every shard's model if it is empty. */
+    @Test
+    void shouldFindWhatAKindHasLearntBeyondItsFirstShard() {
+        List<Sensor> sensors = cluster.register(4 * TestCluster.SHARD_SENSORS);
+        cluster.runSeconds(40);
+        long fromCell =
+                cluster.node().topology().shardsOf(TestCluster.KIND).getLast().fromCell();
+        TestCluster.GATEWAYS.forEach(gateway -> cluster.gateway(gateway).crash());
+        assertThat(fromCell).isPositive();
+        assertThat(cluster.await(cluster.registry().kindModel(TestCluster.KIND)))
+                .isEmpty();
+        for (int round = 0; round < 12; round++) {
+            double bikes = 3 + round % 2;
+            cluster.await(cluster.registry()
+                    .push(
+                            sensors.stream()
+                                    .filter(sensor -> Cells.of(sensor.lat(), sensor.lon()) >= fromCell)
+                                    .map(sensor -> PushedReading.of(sensor.id(), bikes, cluster.sim.nowMillis()))
+                                    .toList(),
+                            ""));
+            cluster.runSeconds(60);
+        }
+
+        assertThat(cluster.await(cluster.registry().kindModel(TestCluster.KIND)))
+                .isNotEmpty();
     }
 
     private void put(String kind, double lat) {
