@@ -13,4 +13,6 @@ Replacing the secret whenever a key that was absent turns out to exist was the o
 
 **Checked.** A tester lost the reply to `keys put` on three real servers with 1bc00374, by hanging up and by killing the server that had answered. In each way, a new key and `--new-secret` printed a secret that worked, and a change of quota kept it. When a proxy held the reply back and left the connection open, the command exited with 1 after 35 s, with no secret, in both of two runs.
 
+So when a write ends in doubt, the command now prints the secret that it proposed, says that it may be in force, and exits with 1. `aNewKeysSecretIsShownThoughNoReplyEverConfirmsIt` tests that.
+
 **Cost.** One more optional field. Servers of 0.1.0 refuse it, so `keys put` of this release needs servers of this release.

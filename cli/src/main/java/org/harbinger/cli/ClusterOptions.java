@@ -122,6 +122,11 @@ final class ClusterOptions {
                 && (refusal.code() == Refusal.Code.UNAUTHORIZED || "Authorization".equals(refusal.parameter()));
     }
 
+    /** Whether a write may have been saved though it failed, as when its reply never came. */
+    static boolean isInDoubt(CompletionException failure) {
+        return failure.getCause() instanceof Refusal refusal && refusal.code() == Refusal.Code.UNAVAILABLE;
+    }
+
     /** The client keeps trying, so that a command outlasts a restart. The user should not have to guess at that. */
     private void warnIfUnreachable() {
         List<String> problems = new ArrayList<>();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import org.harbinger.server.Secrets;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +55,21 @@ final class KeysCommand implements Runnable {
         if (quota == null && push == null) {
             throw new BadUsage("give --queries-per-s or --push");
         }
-        Map<String, Object> body =
-                new HashMap<>(Map.of("new_secret", newSecret, "proposed_secret", Secrets.newApiKey()));
+        String proposed = Secrets.newApiKey();
+        Map<String, Object> body = new HashMap<>(Map.of("new_secret", newSecret, "proposed_secret", proposed));
         Optional.ofNullable(quota).ifPresent(given -> body.put("queries_per_s", given));
         Optional.ofNullable(push).ifPresent(given -> body.put("push", given));
-        JsonNode key = cluster.call("PUT", pathOf(name), body);
+        JsonNode key;
+        try {
+            key = cluster.call("PUT", pathOf(name), body);
+        } catch (CompletionException failure) {
+            if (ClusterOptions.isInDoubt(failure)) {
+                System.err.println(
+                        "The key may have been saved. If it got a new secret, that is the one printed here; --new-secret makes another.");
+                System.out.println(proposed);
+            }
+            throw failure;
+        }
         if (key.has("secret")) {
             System.out.println(key.path("secret").asString());
         } else {

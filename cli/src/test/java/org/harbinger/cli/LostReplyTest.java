@@ -45,6 +45,28 @@ class LostReplyTest {
     }
 
     @Test
+    void aNewKeysSecretIsShownThoughNoReplyEverConfirmsIt(@TempDir Path folder) throws IOException {
+        AtomicBoolean lost = new AtomicBoolean();
+        try (OneServer server = new OneServer(folder);
+                Meddler proxy = new Meddler(
+                        server,
+                        request -> !request.startsWith("PUT ")
+                                ? Meddler.Fate.PASSED
+                                : lost.getAndSet(true) ? Meddler.Fate.UNAUTHORIZED : Meddler.Fate.REPLY_LOST);
+                Launched command = new Launched(
+                        Map.of("HARBINGER_TOKEN", server.token, "HARBINGER_URL", proxy.url),
+                        "keys",
+                        "put",
+                        "app",
+                        "--queries-per-s",
+                        "5")) {
+            assertThat(command.awaitExit()).isOne();
+
+            assertThat(command.output().lines().map(Secrets::hash)).contains(hashOfKey(server));
+        }
+    }
+
+    @Test
     void aTokenThatWasReplacedIsSaidToBeThoughTheFirstReplyIsLost(@TempDir Path folder) throws IOException {
         try (OneServer server = new OneServer(folder);
                 ServerSocket proxy = new ServerSocket(0, 50, LOOPBACK)) {
