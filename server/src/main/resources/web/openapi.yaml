@@ -755,6 +755,18 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/versions:
+    post:
+      operationId: leapVersions
+      tags: [Cluster]
+      summary: Give new versions to one page of the sensors that another cluster's backup lacked
+      description: Go through the pages before ending the restore, which otherwise does it all in one request.
+      parameters:
+        - {$ref: "#/components/parameters/ticket"}
+        - {name: cursor, in: query, schema: {type: string}, description: "The last reply's `next_cursor`"}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/NextPage"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/gateways:
     post:
       operationId: restoreGateways
@@ -1405,6 +1417,10 @@ components:
       required: [missing]
       properties:
         missing: {type: array, items: {type: string}, description: "Lines about what is still missing; none if answers are complete again"}
+    NextPage:
+      type: object
+      properties:
+        next_cursor: {type: string, description: "Absent after the last page"}
     RestoreKeyInput:
       type: object
       required: [name, queries_per_s, secret_hash]

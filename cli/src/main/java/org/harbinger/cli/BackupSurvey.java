@@ -45,6 +45,7 @@ final class BackupSurvey {
     private final Set<String> kinds = new TreeSet<>();
     private final BackupEnd end = new BackupEnd();
     private final Instant written;
+    private long sensors;
     private long highestSeq;
     private long highestVersion = 1;
 
@@ -78,6 +79,10 @@ final class BackupSurvey {
         return end.bound(batch, written);
     }
 
+    long sensors() {
+        return sensors;
+    }
+
     long highestSeq() {
         return highestSeq;
     }
@@ -107,6 +112,7 @@ final class BackupSurvey {
             gateways.add(sensor.gateway());
         }
         kinds.add(sensor.kind());
+        sensors++;
         end.note(state);
         arrivals.add(sensor.kind(), sensor.lat(), sensor.lon());
     }

@@ -21,6 +21,7 @@ import org.harbinger.transfer.Pipeline;
 import org.harbinger.transfer.RemoteRegistry;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.RestoreBasis;
+import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -133,17 +134,35 @@ final class RestoreCommand implements Runnable {
         Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
         long added = restoreSensors(
                 operator, file, batch -> (saferRules ? survey.bounded(batch) : batch).withoutValuesOf(inAnotherUnit));
+        if (!catalog.isOwn() && saferRules) {
+            leapVersions(operator, steps);
+        }
         Map<String, Object> end = Map.of("backup_mark", survey.head.origin().markOrNone(), "epoch", basis.epoch());
         JsonNode missing = steps.run(() ->
                         operator.call("POST", CURRENT + "/end" + ofFile, end).join())
                 .path("missing");
         System.out.println("Restored " + added + " sensors that the cluster lacked.");
+        if (added < survey.sensors()) {
+            System.out.println("The backup's other " + (survey.sensors() - added)
+                    + " were here already, or were saved by a try whose reply was lost.");
+        }
         steps.run(catalog::aboutKeys).forEach(System.out::println);
         if (!missing.isEmpty()) {
             throw new IllegalArgumentException(
                     missing.valueStream().map(JsonNode::asString).collect(Collectors.joining("\n")));
         }
         return added;
+    }
+
+    /** A page at a time, since the cluster may have millions of sensors that the backup lacks. */
+    private static void leapVersions(Operator operator, Pipeline steps) {
+        String cursor = "";
+        do {
+            String target = CURRENT + "/versions" + (cursor.isEmpty() ? "" : "?cursor=" + Url.encode(cursor));
+            cursor = steps.run(() -> operator.call("POST", target, null).join())
+                    .path("next_cursor")
+                    .asString("");
+        } while (!cursor.isEmpty());
     }
 
     /** Until an upgrade from 0.3.0 is finalized, some servers may refuse the newer fields. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -93,6 +94,36 @@ class InterruptedRestoreTest {
 
         assertThat(refused).contains("POST /v1/restores", "POST /v1/restores/current/end");
         assertThat(Wholeness.basisOf(old.operator).incomplete()).isFalse();
+    }
+
+    /** That one request would otherwise take longer than the command waits, in a large cluster. */
+    @Test
+    void aRestoreLeavesNoVersionForItsLastRequestToRaise() throws IOException {
+        List<String> ids = IntStream.range(0, 20).mapToObj(n -> "own" + n).toList();
+        try (OneServer spare = new OneServer(folder.resolve("spare"));
+                Meddler proxy = new Meddler(spare, once("POST /v1/restores/current/end", Fate.UNAUTHORIZED))) {
+            spare.operator
+                    .putSensors(
+                            ids.stream()
+                                    .map(id -> new Sensor(id, "bike-dock", "", 1, 2, "", 0, 0, false))
+                                    .toList(),
+                            false)
+                    .join();
+
+            assertThatThrownBy(() -> RestoreCommand.restore(proxy.operator, file, true))
+                    .hasMessageContaining("the proxy says no");
+
+            assertThat(spare.operator.sensors(ids, false).join())
+                    .hasSameSizeAs(ids)
+                    .allMatch(state -> state.version() > 1);
+        }
+    }
+
+    @Test
+    void aRestoreAccountsForTheSensorsOfABatchWhoseReplyWasLost() throws IOException {
+        try (Meddler proxy = new Meddler(old, once("POST /v1/restores/current/sensors", Fate.REPLY_LOST))) {
+            assertThat(run(0, proxy, file.toString())).contains("Restored 0 sensors", "other 1 were here");
+        }
     }
 
     @Test

@@ -455,6 +455,7 @@ class ApiTest {
         assertThat(ok("POST", "/v1/upgrades", "").path("version").asInt()).isEqualTo(ClusterVersion.SPOKEN.newest());
         ok("PUT", "/v1/restores/current/kinds/replaced", "{'unit':'dB','family':'continuous','min':0,'max':140}");
         ok("DELETE", "/v1/kinds/replaced", "");
+        ok("POST", "/v1/restores/current/versions", "");
         ok("POST", "/v1/restores/current/end", "{'backup_mark':'0'}");
         ok("POST", "/v1/recoveries", "{'lost_servers':[]}");
         ok("POST", "/v1/splits", "{'count':1}");

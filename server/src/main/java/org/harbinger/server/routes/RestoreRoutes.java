@@ -63,6 +63,8 @@ public final class RestoreRoutes {
                         .withBodyUpTo(CatalogRoutes.MAX_BODY_BYTES),
                 Route.of("POST /v1/restores/current/keys", OPERATOR, this::key),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
+                Route.of("POST /v1/restores/current/versions", OPERATOR, this::leapVersions)
+                        .taking("cursor"),
                 Route.of("POST /v1/restores/current/end", OPERATOR, this::end).taking("backup"),
                 Route.of(
                                 "POST /v1/restores/current/sensors",
@@ -135,6 +137,13 @@ public final class RestoreRoutes {
         }
         Names.requireId("backup", backup);
         return backup;
+    }
+
+    private Map<String, String> leapVersions(Request request) {
+        String cursor = request.parameters().optional("cursor");
+        return request.write(() -> admin.leapVersions(cursor))
+                .map(next -> Map.of("next_cursor", next))
+                .orElse(Map.of());
     }
 
     private Map<String, List<String>> end(Request request) {
