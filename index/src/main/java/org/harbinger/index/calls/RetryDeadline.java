@@ -4,17 +4,21 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterException;
+import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request's deadline. Until then, its steps are repeated whenever the cluster is not ready for them. Repeats run
@@ -29,6 +33,7 @@ public final class RetryDeadline {
 
     private final Clock clock;
     private final Loop loop;
+    private final Loop network;
     private final Executor background;
     private final long deadlineNanos;
     private final RequestArrival arrival;
@@ -39,6 +44,7 @@ public final class RetryDeadline {
     public RetryDeadline(Host host, long nanos) {
         this.clock = host.clock();
         this.loop = host.loops().getFirst();
+        this.network = host.networkLoop();
         this.background = host.background();
         this.deadlineNanos = clock.monotonicNanos() + nanos;
         this.arrival = RequestArrival.current(clock);
@@ -98,7 +104,7 @@ public final class RetryDeadline {
      */
     public <T> CompletableFuture<T> retry(Supplier<CompletableFuture<T>> step) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        attempt(step, FIRST_PAUSE_NANOS, result);
+        attempt(step, FIRST_PAUSE_NANOS, result, new AtomicReference<>());
         return result;
     }
 
@@ -126,7 +132,24 @@ public final class RetryDeadline {
         });
     }
 
-    private <T> void attempt(Supplier<CompletableFuture<T>> step, long pauseNanos, CompletableFuture<T> result) {
+    /** The next try may end much later, on a server whose other threads get little CPU. */
+    private void refuseAtDeadline(CompletableFuture<?> result, AtomicReference<@Nullable ClusterException> lastCause) {
+        Cancellable timer = network.schedule(
+                Math.max(0, deadlineNanos - clock.monotonicNanos()),
+                () -> result.completeExceptionally(refusalFor(Objects.requireNonNull(lastCause.get()))));
+        var _ = result.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private static Refusal refusalFor(ClusterException cause) {
+        return new Refusal(
+                Refusal.Code.UNAVAILABLE, "the cluster cannot do this now (" + cause.getMessage() + "); see status");
+    }
+
+    private <T> void attempt(
+            Supplier<CompletableFuture<T>> step,
+            long pauseNanos,
+            CompletableFuture<T> result,
+            AtomicReference<@Nullable ClusterException> lastCause) {
         Futures.attempt(step).whenComplete((value, failure) -> {
             if (failure == null) {
                 result.complete(value);
@@ -137,12 +160,14 @@ public final class RetryDeadline {
             } else if (isOver()
                     || cause.reason() == ClusterException.Reason.DISK_FULL
                     || (forCaller && cause.reason() == ClusterException.Reason.NO_MAJORITY)) {
-                result.completeExceptionally(new Refusal(
-                        Refusal.Code.UNAVAILABLE,
-                        "the cluster cannot do this now (" + cause.getMessage() + "); see status"));
+                result.completeExceptionally(refusalFor(cause));
             } else {
+                if (lastCause.getAndSet(cause) == null && forCaller) {
+                    refuseAtDeadline(result, lastCause);
+                }
                 long nextPauseNanos = Math.min(pauseNanos * 3 / 2, LONGEST_PAUSE_NANOS);
-                loop.schedule(pauseNanos, () -> background.execute(() -> attempt(step, nextPauseNanos, result)));
+                loop.schedule(
+                        pauseNanos, () -> background.execute(() -> attempt(step, nextPauseNanos, result, lastCause)));
             }
         });
     }
