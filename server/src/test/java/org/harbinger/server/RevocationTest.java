@@ -151,6 +151,22 @@ class RevocationTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 503", "false, 200"})
+    void shouldNotBeReadyWhileItCannotCheckKeys(boolean stuck, int status) throws IOException {
+        IndexNode held = overriding(IndexNode.class, node, (name, result) -> switch (name) {
+            case "isMetadataStuck" -> stuck;
+            case "isCutOff" -> false;
+            default -> result;
+        });
+        try (ApiServer api = new ApiServer(host, held, standIn, Origins.NONE)) {
+            assertThat(send(listen(api), "GET", "/readyz", "", "Accept", "*/*")
+                            .join()
+                            .statusCode())
+                    .isEqualTo(status);
+        }
+    }
+
     @Test
     void shouldNotAnswer401ToABulkWriteThatHasSavedRows() throws IOException {
         AtomicBoolean replaced = new AtomicBoolean();

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Replicas;
@@ -28,6 +29,7 @@ import org.harbinger.index.metadata.wire.ChangeResult;
 import org.harbinger.index.metadata.wire.Delta;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.Watch;
+import org.harbinger.index.metadata.wire.WatchReply;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
 import org.slf4j.Logger;
@@ -40,6 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class MetadataCache {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataCache.class);
     private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration COPY_TIMEOUT = Duration.ofMillis(750);
     private static final long SAVE_DELAY_NANOS = 500_000_000;
     /** Keeps all servers together to 250 retries a second. */
     private static final long RETRY_GAP_PER_SERVER_NANOS = 4_000_000;
@@ -136,6 +139,40 @@ public final class MetadataCache {
     /** Brings this copy up to date with every change acknowledged before the call. Tries once. */
     public CompletableFuture<Topology> refresh() {
         return refreshes.get();
+    }
+
+    /**
+     * The same by the copies of all servers that may lead the metadata, since a leader's copy has each change that it has acknowledged.
+     * That needs no leader and nobody's state loops, but fails unless every one of them answers.
+     */
+    CompletableFuture<Void> refreshByCopies() {
+        Topology before = topology;
+        Watch watch = Watch.newBuilder()
+                .setVersion(before.version())
+                .setOnlyDelta(true)
+                .build();
+        List<String> others = possibleLeaders(before).stream()
+                .filter(server -> !server.equals(rpc.self()))
+                .toList();
+        return Futures.each(
+                        others,
+                        server -> rpc.call(server, Service.WATCH_METADATA.number(), watch.toByteString(), COPY_TIMEOUT)
+                                .thenApply(reply -> adopt(
+                                        watch,
+                                        Futures.parse(WatchReply.parser(), reply)
+                                                .getDelta())))
+                .thenRun(() -> {
+                    if (before.version() == 0 || !possibleLeaders(before).containsAll(possibleLeaders(topology))) {
+                        throw RetryDeadline.notYet("the metadata has moved");
+                    }
+                });
+    }
+
+    private static List<String> possibleLeaders(Topology metadata) {
+        return Stream.ofNullable(metadata.group(Topology.METADATA_GROUP))
+                .flatMap(group -> Stream.concat(group.getMembersList().stream(), group.getWantedList().stream()))
+                .distinct()
+                .toList();
     }
 
     /** How long to leave between questions to the metadata's voters while they have no answer, since all servers are asking then. */

@@ -21,6 +21,8 @@ public final class MetadataLoopWatch {
     /** A change to a key applies everywhere within a second, of which some is left for the network and the disk. */
     private static final long STALLED_NANOS = 750_000_000;
 
+    private static final long STUCK_NANOS = 3_000_000_000L;
+
     private final Clock clock;
     private final Loop network;
     private final MetadataCache metadata;
@@ -29,11 +31,15 @@ public final class MetadataLoopWatch {
     /** No news from before this time is waiting on this server. */
     private final AtomicLong passedNanos;
 
+    /** Only for the network's loop. */
+    private long askedCopiesNanos;
+
     public MetadataLoopWatch(Host host, MetadataCache metadata, Replicas replicas) {
         this.clock = host.clock();
         this.network = host.networkLoop();
         this.metadata = metadata;
         this.replicas = replicas;
+        this.askedCopiesNanos = clock.monotonicNanos();
         this.passedNanos = new AtomicLong(clock.monotonicNanos());
         network.schedule(PERIOD_NANOS, this::send);
     }
@@ -41,6 +47,11 @@ public final class MetadataLoopWatch {
     /** Whether a change may have been waiting on this server for most of a second. */
     public boolean isStalled() {
         return clock.monotonicNanos() - passedNanos.get() > STALLED_NANOS;
+    }
+
+    /** Whether that has lasted for so long that callers had better go elsewhere. */
+    public boolean isStuck() {
+        return clock.monotonicNanos() - passedNanos.get() > STUCK_NANOS;
     }
 
     private void send() {
@@ -53,6 +64,11 @@ public final class MetadataLoopWatch {
         if (sentNanos - passedNanos.get() > LATE_NANOS) {
             // Neither needs this server's state loops, unless its replica has a change left to apply.
             var _ = (replica != null && replica.isSound() ? replica.confirmRead() : metadata.refresh()).thenRun(pass);
+            // After a restart of all, the group has no leader just while the loops are busiest.
+            if (sentNanos - askedCopiesNanos >= metadata.retryGapNanos()) {
+                askedCopiesNanos = sentNanos;
+                var _ = metadata.refreshByCopies().thenRun(pass);
+            }
         }
     }
 }

@@ -78,6 +78,32 @@ class StalledMetadataFollowerTest {
         }
     }
 
+    /** After a restart of all, the loops are busy loading replicas, and the metadata has no leader to confirm anything. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void shouldGoOnTakingKeysWhileEveryServerIsBusyStarting(int servers) {
+        TestCluster cold = new TestCluster(2, servers);
+        cold.settle();
+        cold.runSeconds(2);
+        List<String> all = cold.running();
+        all.forEach(server -> cold.machine(server).losePower());
+        all.forEach(cold::start);
+        all.forEach(server -> cold.machine(server).keepConnectionsOnFirstLoop());
+        cold.sim.runUntil(
+                () -> all.stream()
+                        .noneMatch(server -> cold.node(server).groups().stream()
+                                .noneMatch(group -> group.id() == Topology.METADATA_GROUP)),
+                Duration.ofSeconds(5));
+        all.forEach(server -> cold.machine(server).stallLastLoop(Duration.ofSeconds(10)));
+
+        for (int look = 0; look < 800; look++) {
+            cold.sim.runFor(Duration.ofMillis(10));
+            assertThat(all)
+                    .as("after %d ms", 10 * look)
+                    .noneMatch(server -> cold.node(server).isMetadataStalled());
+        }
+    }
+
     /** It may lead the metadata, follow it, or have no replica of it. */
     @ParameterizedTest
     @ValueSource(strings = {"s0", "s1", "s2", "s3", "s4"})

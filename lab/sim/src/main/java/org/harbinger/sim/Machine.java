@@ -111,6 +111,13 @@ public final class Machine {
         }
     }
 
+    /** Puts the process's new connections on its first loop. A real server has none on the loops that can be held up. */
+    public void keepConnectionsOnFirstLoop() {
+        if (process != null) {
+            process.spreadsConnections = false;
+        }
+    }
+
     /** Holds up the process's background work, as tasks that take this long would. */
     public void stallBackground(Duration length) {
         if (process != null) {

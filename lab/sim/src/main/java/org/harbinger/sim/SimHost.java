@@ -34,6 +34,7 @@ final class SimHost implements Host, Clock, Network {
     private final List<SimLoop> loops = new ArrayList<>();
     private final List<Loop> publicLoops;
     private final SimLoop backgroundLoop;
+    boolean spreadsConnections = true;
     private final Disk disk;
     private final List<SimEndpoint> endpoints = new ArrayList<>();
     private final List<PendingTask> backlog = new ArrayList<>();
@@ -210,7 +211,7 @@ final class SimHost implements Host, Clock, Network {
 
     /** The loop for a new connection: each in turn. */
     SimLoop nextLoop() {
-        return loops.get(connections++ % loops.size());
+        return spreadsConnections ? loops.get(connections++ % loops.size()) : loops.getFirst();
     }
 
     boolean isAlive() {

@@ -91,6 +91,9 @@ public final class ClusterRoutes {
                     Refusal.Code.UNAVAILABLE,
                     "this server cannot reach most of the others, or is no longer one of them");
         }
+        if (node.isMetadataStuck()) {
+            throw new Refusal(Refusal.Code.UNAVAILABLE, "this server is too held up to check keys and tokens");
+        }
         if (request.parameters().flag("caught_up") && !node.isCaughtUp()) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "some of this server's replicas are still catching up");
         }
