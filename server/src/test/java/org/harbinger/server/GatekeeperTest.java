@@ -91,6 +91,7 @@ class GatekeeperTest {
 
         assertThat(withKey("secret")).isEqualTo(503);
         assertThat(withKey("kept")).isEqualTo(200);
+        assertThat(withKey("ended long ago")).isEqualTo(401);
 
         machines.getFirst().disk().setFull(false);
         sim.runFor(Duration.ofSeconds(2));

@@ -36,6 +36,18 @@ public final class Revocations {
         return !revokes(before, metadata.topology());
     }
 
+    /** Whether a crash could bring back a key that is unknown now. The disk may have any copy since the one that is covered. */
+    public boolean mayRevive(String secretHash) {
+        Topology before = covered;
+        Topology now = metadata.topology();
+        return revokes(before, now)
+                && (before.keyWithHash(secretHash) != null
+                        || MetadataFile.isLeap(before.version(), now.version())
+                        || now.since(before.version()).getEntriesList().stream()
+                                .anyMatch(entry -> entry.hasKey()
+                                        && before.keyWithHash(entry.getKey().getSecretHash()) == null));
+    }
+
     /** Completes once those that it has heard of so far are saved, or after a second. */
     public CompletableFuture<Void> awaitSaved() {
         if (areSaved()) {

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -24,6 +25,9 @@ import org.harbinger.wire.WatchEncoder;
 public final class WatchRoute {
     /** Asks nginx to pass each event on at once, even if it buffers other replies. */
     private static final AsciiString ACCEL_BUFFERING = AsciiString.cached("x-accel-buffering");
+
+    /** A revoked key's watch ends within 5 s, and its next event may take 4.5 s of those. */
+    private static final long MOST_SAVING_MILLIS = 400;
 
     /** A caller's right to keep one watch open. Confined to the watch's loop. */
     public interface Permit {
@@ -81,12 +85,19 @@ public final class WatchRoute {
         CompletableFuture<Reply> reply = stream.begun()
                 .thenApply(_ -> Reply.of(HttpResponseStatus.OK, WatchEncoder.MEDIA_TYPE, stream)
                         .with(ACCEL_BUFFERING, "no"));
+        PermittedEvents events = new PermittedEvents(
+                permit,
+                stream::add,
+                end -> node.revocations()
+                        .awaitSaved()
+                        .completeOnTimeout(null, MOST_SAVING_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenRunAsync(end, request.loop()));
         try {
             stream.follow(node.watch(
                     query,
                     request.caller(),
                     request.loop(),
-                    event -> stream.add(
+                    event -> events.accept(
                             stopping
                                     ? new WatchEvent.End(new Refusal(
                                             Refusal.Code.UNAVAILABLE, "this server is stopping; watch on another"))
