@@ -57,6 +57,18 @@ def check_healing(history: History, verdict: Verdict) -> None:
                 )
 
 
+def is_refused_after_pauses(history: History, write: Event) -> bool:
+    """For a second after it wakes, a server cannot tell a new write from one that lay in its socket and was given up."""
+    return (
+        write["status"] == 503
+        and "this server stalled" in str(write.get("error"))
+        and any(
+            write["server"] in fault["servers"] and 0 <= write["t0"] - fault["t1"] <= 1000
+            for fault in history.of("fault", name="stutter")
+        )
+    )
+
+
 def check_refusals(history: History, verdict: Verdict) -> None:
     stuck = [f for f in history.of("fault", name="one dead")]
     for op in "write", "model", "key", "contacts", "status", "try-key":
@@ -83,7 +95,8 @@ def check_refusals(history: History, verdict: Verdict) -> None:
                     where(e),
                 )
             if op == "write" and history.is_calm(e["t0"], e["t1"]) and e["status"] != 0:
-                verdict.expect("P43", "a write succeeds outside faults", e["status"] == 200, where(e))
+                held = e["status"] == 200 or is_refused_after_pauses(history, e)
+                verdict.expect("P43", "a write succeeds outside faults", held, where(e))
     for e in history.of("log"):
         verdict.expect("P48", "no request makes a planner or a calibration fail", not e["failures"], e)
     for e in history.of("bad input"):

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import socket
 from time import sleep
 
 import fleet
@@ -30,6 +31,9 @@ def stall_a_reader(api: Api) -> None:
     insist(lambda: api.operate("POST", "/v1/sensors", rows, timeout_s=60)[1], "registering")
     t0, server = now(), api.http.any_server()
     with contextlib.closing(http.client.HTTPConnection(address(server), HTTP_PORT, timeout=15)) as connection:
+        connection.connect()
+        # Left to itself, a kernel may grow this buffer until it holds every event, and the reader is then never behind.
+        connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 200_000)
         connection.request("GET", f"/v1/watch?kind={KIND}&gte=1&reject_below=0", headers={"X-Api-Key": api.keys[0]})
         stream = connection.getresponse()
         values: Values = {ids[0]: [] for ids in COHORTS}
