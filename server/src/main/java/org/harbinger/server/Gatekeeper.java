@@ -154,11 +154,13 @@ final class Gatekeeper implements HttpFront.Guard {
             if (topology.version() == judgedVersion) {
                 return;
             }
-            judgedVersion = topology.version();
             if (authorization != null) {
                 checkOperator(Route.Access.APP, topology.operatorTokenHash(), authorization);
-            } else {
-                count(allowanceOf(topology, secret));
+            }
+            Allowance allowance = authorization == null ? allowanceOf(topology, secret) : null;
+            judgedVersion = topology.version();
+            if (allowance != null) {
+                count(allowance);
             }
         }
 
@@ -201,9 +203,13 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     private ApiKey knownKey(Topology metadata, String secret) {
-        ApiKey key = metadata.keyWithHash(Secrets.hash(secret));
+        String hash = Secrets.hash(secret);
+        ApiKey key = metadata.keyWithHash(hash);
         if (key == null) {
-            throw refusedToApp(API_KEY, "that key is unknown, or has been revoked");
+            throw refusedToApp(
+                    API_KEY,
+                    "that key is unknown, or has been revoked",
+                    !node.revocations().mayRevive(hash));
         }
         return key;
     }
@@ -223,9 +229,10 @@ final class Gatekeeper implements HttpFront.Guard {
             String hint = Secrets.looksLikeApiKey(token) ? "; it looks like an API key, which goes in " + API_KEY : "";
             String message = "that is not the operator's token" + hint;
             // The operator works on cut-off servers in a recovery, and must learn that they want another token.
+            boolean saved = node.revocations().areSaved();
             throw access.isOperatorOnly()
-                    ? refusedByMetadata("Authorization", message)
-                    : refusedToApp("Authorization", message);
+                    ? refusedByMetadata("Authorization", message, saved)
+                    : refusedToApp("Authorization", message, saved);
         }
     }
 
@@ -266,7 +273,10 @@ final class Gatekeeper implements HttpFront.Guard {
         if (secret == null) {
             double perSecond = metadata.settings().anonymousQueriesPerSecond();
             if (perSecond == 0) {
-                throw refusedByMetadata(API_KEY, "this cluster serves only apps with a key; send yours as " + API_KEY);
+                throw refusedByMetadata(
+                        API_KEY,
+                        "this cluster serves only apps with a key; send yours as " + API_KEY,
+                        node.revocations().areSaved());
             }
             return new Allowance(ApiKey.ANONYMOUS, anonymous, perSecond);
         }
@@ -281,20 +291,20 @@ final class Gatekeeper implements HttpFront.Guard {
     }
 
     /** Clients take a 401 as final, so a server that cannot have heard of a new secret gives none. */
-    private Refusal refusedToApp(String header, String message) {
+    private Refusal refusedToApp(String header, String message, boolean saved) {
         return node.isCutOff()
                 ? new Refusal(
                         Refusal.Code.UNAVAILABLE,
                         "this server is cut off from the others, so try another; as far as it knows, " + message)
-                : refusedByMetadata(header, message);
+                : refusedByMetadata(header, message, saved);
     }
 
     /** A 401, if this server would still give it after a crash and is not just late. */
-    private Refusal refusedByMetadata(String header, String message) {
+    private Refusal refusedByMetadata(String header, String message, boolean saved) {
         if (node.isMetadataStalled()) {
             return stalled();
         }
-        return node.revocations().areSaved()
+        return saved
                 ? unauthorized(header, message)
                 : new Refusal(
                         Refusal.Code.UNAVAILABLE,

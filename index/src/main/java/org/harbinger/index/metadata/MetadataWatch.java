@@ -319,6 +319,12 @@ public final class MetadataWatch {
     }
 
     private CompletableFuture<ByteString> answer(String from, Watch watch) {
+        if (watch.getOnlyDelta()) {
+            return CompletableFuture.completedFuture(WatchReply.newBuilder()
+                    .setDelta(metadata.topology().since(watch.getVersion()))
+                    .build()
+                    .toByteString());
+        }
         CompletableFuture<Void> due = new CompletableFuture<>();
         loop.execute(() -> {
             boolean asLeader = watch.getWait() && self.name().equals(leader());
