@@ -4,7 +4,7 @@
 Promise: P82 (a replaced token saves nothing more, even in a write under way).
 
 Steps: five servers, with three copies of each shard. Two are stopped for a while, so some groups are stuck, but not the metadata.
-Somebody sends a recovery that names them as lost. Half a second later the operator replaces the token, and gets a 200.
+Somebody sends a recovery that names them as lost. Half a second later the operator replaces the token, so that the old one gets a 401.
 
 Expected, as with --control, where the replacement comes first: the recovery is refused, and nothing is forced.
 Got: its first write comes after the replacement was acknowledged. It gets a 200, and the forced shards lose their readings.
@@ -53,7 +53,8 @@ with Cluster(5) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
     before = generation()
     recovery = pool.submit(recover)
     time.sleep(0.5)
-    rig.must("PUT", "/v1/operator-token", {"token": new}, server=survivor)
+    pool.submit(rig.call, "PUT", "/v1/operator-token", {"token": new}, survivor, old)  # Its reply waits for the stuck shards.
+    until(lambda: rig.call("GET", "/v1/settings", server=survivor, headers=old)[0] == 401, "the replacement")
     rig.token, replaced = new, time.time()
     print("Replaced. The old token now gets a", rig.call("GET", "/v1/settings", server=survivor, headers=old)[0])
     if generation() != before:
