@@ -16,3 +16,6 @@ An independent check found it on real processes, and `lab/bugs/searches/many_pol
 JTS's `STRtree` was the other option. Its queries cannot stop at the first hit, which matters with a wide buffer, and it knows no antimeridian.
 
 **Tests.** `DrawnShapesTest` holds random unions to their parts, and counts the shapes that a place meets among 1,500 plots: under 100, where it met all 3,000.
+
+**Measured.** On the script's server, the plots now take 0.4 s, and at most 0.9 s with buffers of 2 to 100 km. But 600 long diagonal strips, whose boxes all overlap, still got a 429 after 2.8 s.
+So `AppLanes` now lets a part wait up to 6 s behind parts of its own search, which `AppLanesTest` checks. The strips are answered in 6.4 s. A shape that needs much longer still gets a 429.

@@ -23,6 +23,7 @@ final class GeoJsonReader {
     /** WGS 84, and the European and North American systems that are within two metres of it. */
     private static final Pattern IN_DEGREES = Pattern.compile("(CRS:?84h?|\\b(4326|4979|4258|4269))$");
 
+    private static final String EMPTY_LIST = "has an empty list of coordinates";
     private static final String SHAPES = "a GeoJSON Polygon, MultiPolygon or LineString";
 
     /** An array in {@code coordinates}, whose type may come after it. It is either a position or a list of arrays. */
@@ -50,7 +51,7 @@ final class GeoJsonReader {
             }
             switch (name) {
                 case "type" -> type = in.skipChildren().getValueAsString("");
-                case "coordinates" -> coordinates = readCoordinates(true);
+                case "coordinates" -> coordinates = readCoordinates(0);
                 case "geometry" -> readObject();
                 case "features", "geometries" -> readObjects(name);
                 case "crs" -> requireDegrees();
@@ -84,19 +85,21 @@ final class GeoJsonReader {
         }
     }
 
-    /** Only a whole geometry may be empty, which RFC 7946 (3.1) lets a reader take for none. */
-    private Nested readCoordinates(boolean mayBeEmpty) {
+    /** A geometry may be empty, which RFC 7946 (3.1) lets a reader take for none. GDAL also writes empty parts of one. */
+    private Nested readCoordinates(int depth) {
         Refusal.require(in.hasToken(JsonToken.START_ARRAY), GEOMETRY, "has coordinates that are not lists of numbers");
         if (in.nextToken().isNumeric()) {
             return new Nested(readPosition(), List.of());
         }
         if (in.hasToken(JsonToken.END_ARRAY)) {
-            Refusal.require(mayBeEmpty, GEOMETRY, "has an empty list of coordinates");
+            Refusal.require(depth <= 1, GEOMETRY, EMPTY_LIST);
+            points += depth; // An empty part takes room in its list.
+            DrawnArea.requireFewPoints(points);
             return EMPTY;
         }
         List<Nested> items = new ArrayList<>();
         do {
-            items.add(readCoordinates(false));
+            items.add(readCoordinates(depth + 1));
         } while (in.nextToken() != JsonToken.END_ARRAY);
         return new Nested(null, items);
     }
@@ -116,6 +119,13 @@ final class GeoJsonReader {
         if (coordinates.equals(EMPTY)) {
             return;
         }
+        List<Nested> parts =
+                coordinates.items.stream().filter(part -> !part.equals(EMPTY)).toList();
+        Refusal.require(type.startsWith("Multi") || parts.size() == coordinates.items.size(), GEOMETRY, EMPTY_LIST);
+        addFilled(type, new Nested(coordinates.position, parts));
+    }
+
+    private void addFilled(String type, Nested coordinates) {
         switch (type) {
             case "Polygon" -> addPolygon(coordinates);
             case "MultiPolygon" -> itemsOf(coordinates).forEach(this::addPolygon);

@@ -78,6 +78,14 @@ class SearchBodyTest {
     }
 
     @Test
+    void anEmptyPartIsSkipped() {
+        assertThat(parse("{'intersects':{'type':'MultiPolygon','coordinates':[[],[[[0,0],[1,0],[0,1],[0,0]]]]}}"))
+                .isEqualTo(PolygonArea.of(TRIANGLE));
+        assertThat(parse("{'intersects':{'type':'MultiLineString','coordinates':[[[0,0],[1,0]],[]]},'buffer_m':5}"))
+                .isEqualTo(RouteArea.of(Positions.ofLonLat(0, 0, 1, 0), 5));
+    }
+
+    @Test
     void anEmptyGeometryIsSkipped() {
         for (String type : List.of("Point", "LineString", "MultiLineString", "Polygon", "MultiPolygon")) {
             String body = """

@@ -1,5 +1,6 @@
 package org.harbinger.index.search;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -19,6 +20,9 @@ import org.harbinger.runtime.Loop;
 public final class AppLanes {
     /** Work that has waited this long is refused as an overload. */
     private static final long TIMEOUT_NANOS = 2_000_000_000;
+
+    /** A search's parts may wait this long for one another, which is no overload. */
+    private static final long TIMEOUT_BEHIND_OWN_NANOS = 6_000_000_000L;
 
     private final Executor threads;
     private final Clock clock;
@@ -43,20 +47,29 @@ public final class AppLanes {
 
     /** Completes on {@code loop}. */
     <T> CompletableFuture<T> run(String app, Supplier<T> work, Loop loop) {
+        return run(app, work, work, loop);
+    }
+
+    /** The same, for one of several tasks of a {@code request}. */
+    <T> CompletableFuture<T> run(String app, Object request, Supplier<T> work, Loop loop) {
+        Lane lane = lanes.computeIfAbsent(app, _ -> new Lane());
         long queuedNanos = clock.monotonicNanos();
         Supplier<T> unlessLate = () -> {
-            if (clock.monotonicNanos() - queuedNanos > TIMEOUT_NANOS) {
+            boolean behindOwn = request.equals(lane.lastBegun.get());
+            if (clock.monotonicNanos() - queuedNanos > (behindOwn ? TIMEOUT_BEHIND_OWN_NANOS : TIMEOUT_NANOS)) {
                 throw Refusal.overloaded();
             }
+            lane.lastBegun = new WeakReference<>(request);
             return work.get();
         };
-        return CompletableFuture.supplyAsync(unlessLate, of(app)).whenCompleteAsync((_, _) -> {}, loop);
+        return CompletableFuture.supplyAsync(unlessLate, lane).whenCompleteAsync((_, _) -> {}, loop);
     }
 
     /** Its tasks never throw, since a future catches that. */
     private final class Lane implements Executor {
         private final Queue<Runnable> waiting = new ArrayDeque<>();
         private int running;
+        private volatile WeakReference<Object> lastBegun = new WeakReference<>(null);
 
         @Override
         public synchronized void execute(Runnable task) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
@@ -46,5 +47,19 @@ class AppLanesTest {
 
         assertThat(sim.await(next, Duration.ofSeconds(1))).isEqualTo("ran");
         assertThat(late.exceptionNow()).isInstanceOf(Refusal.class).hasMessageContaining("overloaded");
+    }
+
+    @Test
+    void aSearchIsNotRefusedForWaitingBehindItselfUntilItsTimeIsUp() {
+        List<CompletableFuture<String>> parts = Stream.generate(() -> lanes.run("app", "search", () -> "ran", loop))
+                .limit(3)
+                .toList();
+        while (!background.isEmpty()) {
+            background.remove().run();
+            sim.runFor(Duration.ofSeconds(4));
+        }
+
+        assertThat(parts.get(1)).isCompletedWithValue("ran");
+        assertThat(parts.get(2)).isCompletedExceptionally();
     }
 }
