@@ -55,6 +55,11 @@ public final class MessageReader {
         this.quantitiesOfDevice = quantitiesOfDevice;
     }
 
+    /** A sample's {@code as_of}. One that a late uplink may have to put in doubt needs one too. */
+    long asOfMillis(Sample sample, long takenMillis) {
+        return format == MessageFormat.CHIRPSTACK ? Math.max(sample.asOfMillis, takenMillis) : 0;
+    }
+
     List<String> filters() {
         return topics.stream().map(TopicPattern::filter).toList();
     }

@@ -139,10 +139,11 @@ public final class MqttBridge implements AutoCloseable {
         }
     }
 
-    private static Uploader.Entry entryOf(Sample sample, long sentMillis, String origin) {
+    private Uploader.Entry entryOf(Sample sample, long sentMillis, String origin) {
+        long takenMillis = sentMillis - sample.ageMillis();
         return new Uploader.Entry(
-                new PushedReading(sample.sensor(), sample.value(), sentMillis - sample.ageMillis())
-                        .asOf(sample.asOfMillis()),
+                new PushedReading(sample.sensor(), sample.value(), takenMillis)
+                        .asOf(reader.asOfMillis(sample, takenMillis)),
                 origin);
     }
 

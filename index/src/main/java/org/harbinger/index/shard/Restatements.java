@@ -23,14 +23,20 @@ final class Restatements {
     /** Null if the push's own time decides its fate. */
     static @Nullable PushFate apply(ShardState state, int slot, Push push, double value, long nowMillis) {
         long asOfMillis = push.getAsOfMs();
+        long lastMillis = state.uplinks.lastMillis(slot);
         if (asOfMillis == 0) {
+            if (push.getTakenAtMs() > lastMillis) {
+                state.uplinks.setAsOfMillis(slot, 0);
+            }
             return null;
         }
         if (state.uplinks.asOfMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
             state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
         }
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
-        long lastMillis = state.uplinks.lastMillis(slot);
+        if (lastAsOfMillis == 0 && latestMillis(push) < lastMillis) {
+            return null; // The later push had no as_of, so it is not this source's to take back.
+        }
         NewestObservation known = state.newest.get(slot);
         boolean differs = known != null && !known.says(value);
         if (asOfMillis <= lastAsOfMillis) {
@@ -42,7 +48,7 @@ final class Restatements {
                 || !differs
                 || push.getTakenAtMs() > lastMillis
                 || asOfMillis < lastMillis
-                || !mayTakeBack(known, asOfMillis)) {
+                || known.source() != Source.PUSHED) {
             return null;
         }
         if (!isOutdated(state, slot, known, push) && replace(state, slot, push, value, nowMillis)) {
@@ -53,17 +59,14 @@ final class Restatements {
         return PushFate.PUSH_FATE_KNOWN;
     }
 
-    /** A source cannot take back a read. A backup of an older release does not say where an "out of service" came from. */
-    private static boolean mayTakeBack(NewestObservation known, long asOfMillis) {
-        return known.source() == Source.PUSHED
-                || (known.source() == Source.MIXED
-                        && known.says(Double.NaN)
-                        && asOfMillis > known.when().latestMillis());
+    /** A time in whole seconds stands for any moment of that second. */
+    private static long latestMillis(Push push) {
+        return push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
     }
 
-    /** Whether a value is known that is surely later. A time in whole seconds stands for any moment of that second. */
+    /** Whether a value is known that is surely later. */
     private static boolean isOutdated(ShardState state, int slot, NewestObservation known, Push push) {
-        long latestMillis = push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
+        long latestMillis = latestMillis(push);
         return latestMillis < state.contents.forecaster().lastReadMillis(slot)
                 || (!Float.isNaN(known.value()) && latestMillis < state.uplinks.lastMillis(slot));
     }

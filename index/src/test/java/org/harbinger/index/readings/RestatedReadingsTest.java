@@ -56,6 +56,20 @@ class RestatedReadingsTest {
     }
 
     @Test
+    void aFeedDoesNotTakeBackALaterPushOfAnotherSource() {
+        push(said("d", 0, 900, 950), said("d", 20, 980, 980).asOf(0), said("d", 0, 900, 985), said("d", 0, 900, 986));
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+
+        push(
+                said("d", 9, 987, 987),
+                said("d", CLOSED, 990, 990).asOf(0),
+                said("d", 9, 987, 995),
+                said("d", 9, 987, 996));
+        assertThat(cluster.await(cluster.registry().get("d")).answeredOutOfService())
+                .isTrue();
+    }
+
+    @Test
     void theLastStatementWinsInAnyOrderOfArrivalAndThroughAnEdit() {
         Random random = new Random(1);
         for (int story = 0; story < 60; story++) {
