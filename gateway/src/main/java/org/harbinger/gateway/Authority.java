@@ -63,7 +63,7 @@ public final class Authority {
         return port == usualPort;
     }
 
-    String hostHeader() {
+    public String hostHeader() {
         return hasUsualPort() ? host : host + ":" + port;
     }
 

@@ -1,7 +1,10 @@
 package org.harbinger.gateway.mqtt;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
@@ -86,9 +89,15 @@ public record Broker(URI url, String user, String password, TlsFiles tls, boolea
                                 address().getPort()));
             }
             if (url.getScheme().startsWith("ws")) {
+                // The library would ask the URL, which gives no host with an underscore.
+                String host = new Authority(url).hostHeader();
+                HttpHeaders headers = new DefaultHttpHeaders()
+                        .set(HttpHeaderNames.HOST, host)
+                        .set(HttpHeaderNames.ORIGIN, (secure == null ? "http://" : "https://") + host);
                 WebSocketClientProtocolConfig config = WebSocketClientProtocolConfig.newBuilder()
                         .webSocketUri(
                                 this + url.getRawPath() + (url.getRawQuery() == null ? "" : "?" + url.getRawQuery()))
+                        .customHeaders(headers)
                         .subprotocol("mqtt")
                         .maxFramePayloadLength(MOST_PACKET_BYTES)
                         .build();

@@ -2,9 +2,14 @@ package org.harbinger.gateway.mqtt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import org.harbinger.gateway.SetClock;
+import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -61,5 +66,17 @@ class ConnectionPartsTest {
 
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1000);
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1001);
+    }
+
+    @Test
+    void aWebSocketOpensToAHostWithAnUnderscore() throws IOException {
+        Broker broker = new Broker(URI.create("ws://mqtt_broker:9001/mqtt"), "", "", TlsFiles.NONE, true);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        broker.transport().accept(channel);
+
+        channel.pipeline().fireChannelActive();
+
+        assertThat(channel.<ByteBuf>readOutbound().toString(StandardCharsets.US_ASCII))
+                .containsIgnoringCase("host: mqtt_broker:9001\r\n");
     }
 }
