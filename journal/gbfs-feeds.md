@@ -15,7 +15,7 @@ Polled as a device, a feed gave `no-reply`. Imported as a history, a station wit
 A closure is dated by the file, since a closed station is often silent. One in Toronto had no `last_reported` at all.
 
 That choice made two traps, because the cluster keeps the later of two statements, and the first of two with one time. A station that reopens with no new report would stay closed, and a count that the publisher
-corrects would be refused. Either is now dated 1 ms after what it replaces, if that makes it at most five minutes younger, which is the lag that GBFS allows. The gateway remembers this only in memory, so after its restart such a station waits for its next report.
+corrects would be refused. Either is now dated 1 ms after what it replaces, if that makes it at most five minutes younger, which is the lag that GBFS allows. The gateway remembers this only in memory, so after its restart such a station waits for its next report. [Restated readings](restated-readings.md) have since replaced this.
 
 A wrong time zone puts a whole feed an hour ahead. Refusing only the future readings would then accept exactly those that are an hour old, as fresh. So the whole file is refused, and stays refused when its time comes.
 

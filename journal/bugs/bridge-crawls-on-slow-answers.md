@@ -6,7 +6,7 @@
 
 **Cause.** [Sizing batches to the link](bridge-stuck-on-thin-uplink.md) took all of a request's time for transmission, so batches stayed at 100 readings.
 
-**Fix.** A batch may take two seconds more than the least batch did, whose time counts up to 5 s. At 2.2 s, each batch is 1.9 times the last.
-Taking the delay off the measured time was rejected: on a thin link that leaves nothing, and the next batch would be the largest. With answers 7 s late, batches still stay at 100.
+**Fix.** A batch may take twice as long as the least batch did, or two seconds more, up to 24 s. So batches double with answers up to 12 s late.
+Taking the delay off the measured time was rejected: on a thin link that leaves nothing, and the next batch would be the largest. A first fix allowed at most 7 s, and batches stayed at 100 beyond that.
 
 **Test.** `PushQueueTest.batchesGrowWhereASmallOneIsNoQuicker`.

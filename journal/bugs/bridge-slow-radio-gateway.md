@@ -1,4 +1,4 @@
-# A ChirpStack uplink through a radio gateway with a slow clock is dropped in silence, so a flood is missed (open)
+# A ChirpStack uplink through a radio gateway with a slow clock is dropped in silence, so a flood is missed
 
 An independent check found it on real processes, and `lab/bugs/connectors/bridge_slow_radio_gateway.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,7 @@ An independent check found it on real processes, and `lab/bugs/connectors/bridge
 
 **Cause:** MessageFormat.timeOf takes the earliest time, so the cluster counts the uplink as late, and goes on trusting the older value.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Using `nsTime` was rejected: an uplink that a radio gateway has held back looks the same, and would pass for fresh. The uplink is dated no earlier than its device's one before, which is a true bound unless its frame count has gone back.
+It also carries `nsTime` [as its `as_of`](../restated-readings.md), so where the bridge lacks the uplink before, the sensor turns unchecked. The log names the clock. A clock that stays slow still makes readings too old.
+
+**Test.** `MessageReaderTest.anUplinkThroughASlowClockIsNoOlderThanTheFrameBeforeIt`.

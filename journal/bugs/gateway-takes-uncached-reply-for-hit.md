@@ -7,6 +7,7 @@
 **Cause.** [Any unknown report counts as a hit](gateway-verifies-cache-hit.md), and the list of misses was short.
 
 **Fix.** The list has the words for no caching, alone or in pairs, and a header with a negated name is no report.
-An unknown word still counts as a hit, since the other choice lets a dead device match.
+A report with the word "miss" and no word for a stored copy is a miss too.
+An unknown word still counts as a hit, and `status` says that a cache header is the cause. No rule can do better: one vendor's word for a hit and another's for a miss give the same bytes, and the other choice lets a dead device match.
 
 **Test.** `DeviceRadioTest.anHttpAnswerThatACacheOwnsUpToVerifiesNothing`.

@@ -1,4 +1,4 @@
-# A flaw in a registered station's description stops its counts, so an empty station goes on matching (open)
+# A flaw in a registered station's description stops its counts, so an empty station goes on matching
 
 An independent check found it on real processes, and `lab/bugs/connectors/gbfs_flawed_entry_stops_counts.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,6 @@ An independent check found it on real processes, and `lab/bugs/connectors/gbfs_f
 
 **Cause:** FeedFollower pushes only for what the last StationRegistrar.register gave, which omits any station whose entry is refused, even if its sensor exists.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** As for [a gap](gbfs-gap-in-information.md). Entries are also compared only in the members that are used, and a name that is too long is left out.
+
+**Test.** `GbfsFeedTest.aRegisteredStationKeepsItsCountsWhateverBecomesOfItsDescription` and `GbfsFeedTest.twoRegionsALongNameAndAValetCostNoCount`.

@@ -1,4 +1,4 @@
-# A station that one copy of station_information lacks gets no readings until that copy's ttl runs out, which may take a day (open)
+# A station that one copy of station_information lacks gets no readings until that copy's ttl runs out, which may take a day
 
 An independent check found it on real processes, and `lab/bugs/inputs/gbfs-gap-in-information.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/gbfs-gap-i
 
 **Cause:** FeedFollower.register replaces `registered` with the stations of the latest copy, and waits the whole ttl even if some are unlisted. hasNewStation ignores any id that the last station_status had, so an unlisted station causes at most one fetch.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** The cluster decides which stations are the gateway's, so its own sensor needs no description. A station also keeps its last description while it has a status. For one that was never described, the file is fetched again after 30 s, with a pause that doubles, since some feeds always lack a few.
+
+**Test.** `GbfsFeedTest.aRegisteredStationKeepsItsCountsWhateverBecomesOfItsDescription`.

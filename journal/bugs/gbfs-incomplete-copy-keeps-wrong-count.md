@@ -1,4 +1,4 @@
-# After a copy of station_status lacks a station, it keeps a count or a closure that the feed no longer states (open)
+# After a copy of station_status lacks a station, it keeps a count or a closure that the feed no longer states
 
 An independent check found it on real processes, and `lab/bugs/connectors/gbfs_incomplete_copy_keeps_wrong_count.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,6 @@ An independent check found it on real processes, and `lab/bugs/connectors/gbfs_i
 
 **Cause:** StationReadings.read forgets absent stations (lastSent.retainAll), so dateOf cannot date the new statement after the old. It is akin to connectors/gbfs_restart_keeps_wrong_count.py, with no restart.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Each copy now [restates every station](../restated-readings.md), and the cluster keeps the latest statement. That also mends `connectors/gbfs_restart_keeps_wrong_count.py`.
+
+**Test.** `GbfsFeedTest.aCorrectionAndAReopeningKeepTheirDatesAfter` and `RestatedReadingsTest`.

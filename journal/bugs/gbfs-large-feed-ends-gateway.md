@@ -1,4 +1,4 @@
-# A station_status within the limit of 64 MiB ends the feed's gateway, on the heap that the manual gives it (open)
+# A station_status within the limit of 64 MiB ends the feed's gateway, on the heap that the manual gives it
 
 An independent check found it on real processes, and `lab/bugs/connectors/gbfs_large_feed_ends_gateway.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,6 @@ An independent check found it on real processes, and `lab/bugs/connectors/gbfs_l
 
 **Cause:** FeedClient.bodyOf holds the bytes and a whole JSON tree, and FeedFollower.round holds both files' trees at once.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A file is parsed one station at a time, and only ten members of each are kept. Since 64 MiB could hold many more small entries than the heap, a file may have 150,000.
+
+**Test.** `StationReadingsTest.aFileWithTooManyStationsIsRefused`. Only the script tests the heap.

@@ -6,6 +6,6 @@
 
 **Cause.** Any changed statement was dated after the last.
 
-**Fix.** A count from before the station's newest report is ignored. A reopened station's count is still dated just after its closure, by up to five minutes.
+**Fix.** A count from before the station's newest report is ignored.
 
 **Test.** `StationReadingsTest.anOlderReportInANewerCopyReplacesNothing`.

@@ -1,4 +1,4 @@
-# A station that reopens is still rejected with probability 0, if its last report is over five minutes older than the closure (open)
+# A station that reopens is still rejected with probability 0, if its last report is over five minutes older than the closure
 
 An independent check found it on real processes, and `lab/bugs/inputs/gbfs-reopened-station.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/gbfs-reope
 
 **Cause:** A closure is dated by each copy's last_updated. StationReadings.dateOf moves a reopening past it only within FEED_LAG_MILLIS, and otherwise sends a reading that the cluster drops as late. Nothing ends the closure until max_age_s has passed or the station reports. journal/gbfs-feeds.md has the five minutes, but the manual and the known issues do not.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Each copy now [restates every station](../restated-readings.md), and the cluster keeps the latest statement. The count keeps the date of its report, so the station is unchecked if that is too old.
+
+**Test.** `GbfsFeedTest.aCorrectionAndAReopeningKeepTheirDatesAfter` and `RestatedReadingsTest`.

@@ -1,4 +1,4 @@
-# The feed gateway ignores a Retry-After that is a date (open)
+# The feed gateway ignores a Retry-After that is a date
 
 An independent check found it on real processes, and `lab/bugs/inputs/gbfs-retry-after-date.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/gbfs-retry
 
 **Cause:** FeedClient.retryAfter reads only digits.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A date is read too, and counts from the reply's own `Date`. The header now also holds for `station_information`, even when a new station appears.
+
+**Test.** `GbfsFeedTest.aNewStationDoesNotCutShortARetryAfterThatIsADate`.

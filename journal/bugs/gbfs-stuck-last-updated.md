@@ -1,4 +1,4 @@
-# If last_updated stands still while the stations go on reporting, every station is unchecked and the log is silent (open)
+# If last_updated stands still while the stations go on reporting, every station is unchecked and the log is silent
 
 An independent check found it on real processes, and `lab/bugs/inputs/gbfs-stuck-last-updated.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/gbfs-stuck
 
 **Cause:** StationReadings.dateOf caps each date at the file's last_updated. Only the journal says so, and nothing is logged.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A report that comes while `last_updated` stands still shows that the copy is at least that new. Until one has come, the log names `last_updated`. Dropping the cap was rejected: in a frozen feed, a report from a fast clock would turn fresh when its time came.
+
+**Test.** `StationReadingsTest.reportsThatKeepComingStandInForALastUpdatedThatStandsStill`, and `aReportWhoseTimeComesInAFrozenFeedProvesNothing` for the other side.

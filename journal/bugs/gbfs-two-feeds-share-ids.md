@@ -1,4 +1,4 @@
-# Two feeds that start together get past the guard on clashing ids, and stations then show another system's counts (open)
+# Two feeds that start together get past the guard on clashing ids, and stations then show another system's counts
 
 An independent check found it on real processes, and `lab/bugs/connectors/gbfs_two_feeds_share_ids.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,7 @@ Got, in 4 of 6 runs: both gateways push to the same sensors, so full stations re
 
 **Cause:** StationRegistrar.register looks ids up and then writes with no condition. The server's own check (same_sensor) allows 1 km, and any gateway.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Stations are written with the new parameter `same_gateway`, so the server refuses another gateway's id in the same step. A server of 0.3.0 lacks it, and gets the plain write.
+We first created each station by itself with `If-None-Match`, which needs nothing new. It ended the race, but 132,000 stations were not registered within 150 s. In bulk, that whole script takes 36 s.
+
+**Test.** `GbfsFeedTest.anIdThatAnotherFeedTakesAfterItWasLookedUpIsLeftAlone`.

@@ -1,4 +1,4 @@
-# The feed gateway refuses the count of a busy valet station, which the import would allow (open)
+# The feed gateway refuses the count of a busy valet station, which the import would allow
 
 An independent check found it on real processes, and `lab/bugs/inputs/gbfs-valet-station.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/gbfs-valet
 
 **Cause:** StationRegistrar.draftOf ignores is_valet_station, which JsonRows heeds. Kind.accepts then refuses a count that is far over the capacity.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A valet station is registered with no capacity, as by the import.
+
+**Test.** `GbfsFeedTest.twoRegionsALongNameAndAValetCostNoCount`.

@@ -1,4 +1,4 @@
-# A history file with several quantities for each sensor is learnt as one, if the column that tells them apart is called _field or key (open)
+# A history file with several quantities for each sensor is learnt as one, if the column that tells them apart is called _field or key
 
 An independent check found it on real processes, and `lab/bugs/inputs/history-mixed-quantities.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,8 @@ An independent check found it on real processes, and `lab/bugs/inputs/history-mi
 
 **Cause:** The words of QUANTITY in Qualifiers lack "field" and "key", and a column with any other name is only listed under "Other columns".
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** `Labels` looks at what a column of words does. The file is refused if, under two of its words, a sensor's rows run side by side, each at a steady pace and with values of its own. For a few likely names, such as `_field` and `key`, less is asked.
+Adding those to the list of names was rejected, since a `key` for each row or a farm's `field` would stop good files. Different values alone are no sign either: a band such as "moderate" has them.
+Quantities with numbers for names, like values or no steady pace, under an unknown name, are still learnt as one.
+
+**Test.** `HistoryMeaningTest.twoQuantitiesAreToldApartWhateverTheirColumnIsCalled`, and `otherWordsBesideOneQuantityStopNothing` for six innocent columns.

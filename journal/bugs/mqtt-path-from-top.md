@@ -1,4 +1,4 @@
-# A path from the top of a LoRaWAN message works only if it leads into the payload (open)
+# A path from the top of a LoRaWAN message works only if it leads into the payload
 
 An independent check found it on real processes, and `lab/bugs/inputs/mqtt-path-from-top.py` shows it. The cause comes from reading the code.
 
@@ -12,4 +12,6 @@ An independent check found it on real processes, and `lab/bugs/inputs/mqtt-path-
 
 **Cause:** MessageFormat.withinPayload only strips the payload's prefix, and any other path is then looked up inside the payload.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** A nested path that the payload lacks is looked up in the wrapper. A path of one step is not, or `/data` would read the raw frame whenever a payload lacked that member.
+
+**Test.** `MessageReaderTest.aPathFromTheTopMayLeadOutsideThePayload`.

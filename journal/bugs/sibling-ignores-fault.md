@@ -6,6 +6,6 @@
 
 **Cause.** The fault was pushed as ten years old, or with the stored sample's time, and was refused.
 
-**Fix.** It is dated by the answer, less any age from a cache.
+**Fix.** It is dated by the answer, less any age from a cache, [unless it has a time](sibling-old-fault-undoes-push.md).
 
-**Test.** `SharedReplyTest.aFaultHoldsAsOfTheAnswer`.
+**Test.** `SharedReplyTest.aFaultHoldsFromJustAfterItsTimeOrElseAsOfTheAnswer`.

@@ -42,7 +42,9 @@ def publish(ids, value):
 
 
 with OneServer() as rig:
-    rows = [{"id": id, "kind": "bike-dock", "reads_per_hour": 0, "lat": 51, "lon": n / 1000} for n, id in enumerate(IDS)]
+    rows = [
+        {"id": id, "kind": "bike-dock", "reads_per_hour": 0, "lat": 51, "lon": n / 1000} for n, id in enumerate(IDS)
+    ]
     assert not rig.must("POST", "/v1/sensors", rows)["refused"]
     start_broker(rig)
     start_bridge(rig, *OPTIONS)

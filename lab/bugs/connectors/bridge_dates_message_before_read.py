@@ -42,4 +42,6 @@ with OneServer() as rig:
     time.sleep(17)
     shown = {id: (rig.must("GET", f"/v1/sensors/{id}").get("reading") or {}).get("value") for id in MOVED}
     after_move = sum(shown[id] != 9 for id in MOVED)
-    verdict(after_read or after_move, f"lost: {after_read} of 12 messages after a read, {after_move} of 12 after a move")
+    verdict(
+        after_read or after_move, f"lost: {after_read} of 12 messages after a read, {after_move} of 12 after a move"
+    )

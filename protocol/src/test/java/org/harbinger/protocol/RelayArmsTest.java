@@ -83,6 +83,16 @@ final class RelayArmsTest implements Radio, Peer {
     }
 
     @Test
+    void passesOnALastReportsValueAndEndsItsArm() {
+        listener.heard("s", 101, Reply.fresh(3).with(Hold.ENDED), _ -> {});
+        simulation.runFor(Duration.ofMillis(1));
+
+        Outcome crossing = watch("docks", 0, 9).getFirst();
+        assertThat(crossing.getValue()).isEqualTo(3);
+        assertThat(crossing.getArming()).isEqualTo(Arming.ARMING_ENDED);
+    }
+
+    @Test
     void sendsAWatcherEachReportAtOnceButNotItsRepeats() {
         watch("docks", 0, 9);
         reports.clear();
