@@ -7,8 +7,10 @@ import org.harbinger.index.shard.Movers;
 
 /** Tells one query whether a sensor that changed shards may have fallen between the parts of a look. Confined to its loop. */
 final class MoveWatch {
-    /** A query that is still in doubt after so many looks says that it is incomplete. */
-    static final int MOST_LOOKS = 5;
+    /** Each look settles the moves that the last one doubted, but may meet new ones. */
+    private static final int MOST_LOOKS = 40;
+
+    private static final int MOST_LOOKS_IF_OVERDUE = 5;
 
     private final QueryExecution execution;
     private final Set<String> seen = new HashSet<>();
@@ -20,6 +22,11 @@ final class MoveWatch {
     /** The time since {@link QueryExecution#nowWithSuspendsNanos}, with slack for clocks that run at different rates. */
     long nanosSince(long startedNanos) {
         return (execution.nowWithSuspendsNanos() - startedNanos) * 101 / 100;
+    }
+
+    /** After so many looks in doubt. If it may not, the query says that it is incomplete. */
+    boolean mayLookAgain(int looks) {
+        return looks < (execution.isOverdue() ? MOST_LOOKS_IF_OVERDUE : MOST_LOOKS);
     }
 
     /** Call it once for each look. Moves that end outside the area do not matter. */

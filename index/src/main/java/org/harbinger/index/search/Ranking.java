@@ -52,7 +52,7 @@ final class Ranking {
     private void finish(List<ShardPart> all) {
         Parts parts = new Parts(all);
         boolean inDoubt = moves.doubts(parts, deciding, moves.nanosSince(startedNanos));
-        if (inDoubt && ++doubted < MoveWatch.MOST_LOOKS) {
+        if (inDoubt && moves.mayLookAgain(++doubted)) {
             start();
             return;
         }

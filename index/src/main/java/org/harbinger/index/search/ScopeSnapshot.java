@@ -65,7 +65,7 @@ record ScopeSnapshot(
             }
             long roundNanos = moves.nanosSince(startedNanos);
             boolean inDoubt = moves.doubts(parts, query.area(), roundNanos);
-            if (inDoubt && round < MoveWatch.MOST_LOOKS) {
+            if (inDoubt && moves.mayLookAgain(round)) {
                 round(round + 1);
             } else {
                 dropRepeats(parts, inDoubt, parts.movers(roundNanos));
