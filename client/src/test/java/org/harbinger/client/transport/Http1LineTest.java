@@ -67,7 +67,7 @@ class Http1LineTest {
         Line line = lineTo("127.0.0.1");
         Outcome first = new Outcome();
         Outcome second = new Outcome();
-        Line.Exchange over = CompletableFuture.supplyAsync(() -> send(line, first), transport::execute)
+        Line.Exchange over = CompletableFuture.supplyAsync(() -> send(line, first), transport)
                 .get();
         first.replied.get();
 

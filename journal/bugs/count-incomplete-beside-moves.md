@@ -1,0 +1,18 @@
+# A healthy cluster gave incomplete answers while many sensors moved
+
+**How it showed.** An independent check saw it in one count of 400. `lab/bugs/searches/count_incomplete_beside_moves.py` has more moves, on three real servers.
+
+**Cause.** A search looks again if a move may have fallen between two of its parts. That settles the move, but the new look can meet another. The search gave up after five looks, however quick they were.
+
+**Fix.** It takes up to 40 looks, and stops at five or more only once it is 4 s past its wait.
+
+| Code | Moves a second | Incomplete counts |
+|---|---|---|
+| Before | 1,675 and 1,898 | 42 of 620, and 69 of 622 |
+| After | 758 and 1,288 | 0 of 645, and 0 of 572 |
+
+No complete count was wrong. The machine was busy and the writers go as fast as they can, so the rates differ, and the runs after the fix were the easier ones.
+
+**Test.** `SteadyMovesTest` has the same load on both sides. Its third count was incomplete without the fix.
+
+**Cost.** Such a search takes more looks, and can still end incomplete if every look for 4 s is in doubt. Asking again only the shards that the sensors went to would end sooner, but would have to merge parts of different looks.
