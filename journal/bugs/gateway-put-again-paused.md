@@ -1,4 +1,4 @@
-# A deleted gateway that is put again as paused can still be read through (open)
+# A deleted gateway that is put again as paused can still be read through
 
 **Found by** an independent reading of the code. The simulation confirms it.
 
@@ -7,6 +7,8 @@
 **Cause.** `GatewayWriter` binds the shards to the new metadata only if the gateway existed, and `GatewayRemoval` does not bind them. A gateway that is put again looks new.
 
 **Tried.** Binding the shards for every new paused gateway was reverted. It broke `MetadataChangeBesideFaultsTest`, which requires that a new gateway can be added while a shard is cut off.
-Binding them in `GatewayRemoval` has not been tried. By the code, repeating the put binds them, since the gateway then exists.
+**Fix.** A deletion now binds the shards before it is answered, as a pause does. So does one that finds no gateway, since it may be a repeat.
 
-**Test.** `GatewayPutAgainPausedTest` is expected to fail: the sensor is contacted once. With the deletion taken out, it passed.
+**Test.** `GatewayPutAgainPausedTest`, which was expected to fail.
+
+**Cost.** While a server is silent and a shard has no majority, a deletion gets a 503 that says it is saved.

@@ -41,11 +41,12 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         Set<String> heldBefore = heldIn(seen);
         Set<String> heldByRecoveryBefore = heldByRecoveryIn(seen);
         for (Gateway one : asked) {
-            boolean isNew = seen.gateway(one.id()) == null;
+            Gateway here = seen.gateway(one.id());
+            boolean isNew = here == null;
             boolean staysPaused = one.paused() && !toldToPause.contains(one.id());
             if (isNew && !one.paused() && seen.cluster().getRepairs().getPausesNewGateways()) {
                 write.hold(one);
-            } else if (isNew) {
+            } else if (here == null || (!here.relays() && !one.paused())) {
                 write.addUnlessOldClusterMayRun(one, seen);
             } else if (staysPaused && heldBefore.contains(one.id())) {
                 write.hold(one);

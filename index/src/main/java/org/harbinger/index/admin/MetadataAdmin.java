@@ -133,7 +133,12 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<Boolean> deleteGateway(String id) {
-        return metadata.serve(deadline -> removals.ofGateway(id, deadline).run());
+        // A gateway that is put again seems new, so nothing would then tell a shard to stop reading through this one.
+        return metadata.serve(deadline -> removals.ofGateway(id, deadline)
+                .run()
+                .thenCompose(existed -> deadline.retry(metadata::refresh)
+                        .thenCompose(saved -> notices.bindToMetadata(saved, deadline))
+                        .thenApply(_ -> existed)));
     }
 
     @Override

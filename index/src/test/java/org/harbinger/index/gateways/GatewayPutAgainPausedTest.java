@@ -11,7 +11,6 @@ import org.harbinger.index.admin.ClusterStatus.GroupStatus;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's leader is cut off from the metadata. Gateway south is deleted, put again as paused, and given a sensor. */
 @Tag("fast")
@@ -47,9 +46,6 @@ class GatewayPutAgainPausedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the shards are not told of a gateway that seems new: journal/bugs/gateway-put-again-paused.md",
-            withExceptions = AssertionError.class)
     void shouldReadNothingThroughIt() {
         assertThat(cluster.transmissions).doesNotContainKey(DOCK.id());
     }
