@@ -67,6 +67,11 @@ public final class Checker {
         pushes.add(sensor, value, takenMillis, sentMillis, acknowledgedMillis);
     }
 
+    /** A push that waits behind an arm or a read has been looked up. */
+    public void waiting(int sensor, double pushedValue, double heldValue) {
+        pushes.checkWaiting(sensor, pushedValue, heldValue);
+    }
+
     public void exchange(QueryRecord exchange) {
         againstContacts(exchange);
         byItself(exchange);

@@ -19,6 +19,9 @@ public interface Witness {
     /** One request's uplinks have been acknowledged. Only a judge in the same process hears of these. */
     default void pushed(List<Uplink> uplinks, long sentMillis, long acknowledgedMillis) {}
 
+    /** The cluster holds this value for an acknowledged uplink that answers do not show yet. */
+    default void waiting(Uplink uplink, double heldValue) {}
+
     default void fault(FaultLog.Entry fault) {}
 
     default void readBack(ReadBack readBack) {}

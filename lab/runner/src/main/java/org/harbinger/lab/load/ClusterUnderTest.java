@@ -71,6 +71,14 @@ public interface ClusterUnderTest {
     /** Gives the positions of the readings that were refused, as a garbled value is. */
     CompletableFuture<Set<Integer>> push(List<PushedReading> readings);
 
+    /** The pushes that these sensors' forecasts rest on, and that no answer shows yet. Only a simulated cluster tells. */
+    default CompletableFuture<List<WaitingPush>> waitingPushes(List<String> ids) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    /** Its time is a Unix time. */
+    record WaitingPush(String id, double value, long takenMillis) {}
+
     CompletableFuture<?> remove(String id);
 
     /** Those of {@code ids} that are registered. */

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.harbinger.api.PushedReading;
 import org.harbinger.field.world.Uplinks;
 import org.harbinger.field.world.Uplinks.Uplink;
@@ -107,6 +110,21 @@ final class UplinkSender {
             }
         }
         witness.pushed(saved, sentMillis, cluster.clock().wallMillis());
+        lookForWaiting(saved);
+    }
+
+    /** A push may wait behind an arm until another replaces it, so answers alone would never show its value. */
+    private void lookForWaiting(List<Uplink> saved) {
+        Map<String, List<Uplink>> byId = saved.stream()
+                .collect(Collectors.groupingBy(
+                        uplink -> world.city().id(uplink.sensor()), TreeMap::new, Collectors.toList()));
+        var _ = cluster.waitingPushes(List.copyOf(byId.keySet()))
+                .thenAcceptAsync(
+                        waiting -> waiting.forEach(held -> byId.getOrDefault(held.id(), List.of()).stream()
+                                .filter(uplink ->
+                                        schedule.timeline().unixMillis(uplink.takenMillis()) == held.takenMillis())
+                                .forEach(uplink -> witness.waiting(uplink, held.value()))),
+                        cluster.loop());
     }
 
     private PushedReading readingOf(Uplink uplink) {

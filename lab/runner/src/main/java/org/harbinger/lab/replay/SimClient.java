@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -18,12 +19,14 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.Watch;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
@@ -147,6 +150,26 @@ public final class SimClient implements ClusterUnderTest {
                 .thenApply(result -> result.refused().stream()
                         .map(Registry.RefusedRow::index)
                         .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public CompletableFuture<List<WaitingPush>> waitingPushes(List<String> ids) {
+        return call(node -> node.registry()
+                .getAll(ids, true)
+                .thenCombine(
+                        node.admin().currentTopology(),
+                        (sensors, topology) -> sensors.stream()
+                                .flatMap(one -> waitingPush(one, topology))
+                                .toList()));
+    }
+
+    private static Stream<WaitingPush> waitingPush(Registry.Registered one, Topology topology) {
+        if (!one.order().getPushed().getWaiting() || one.order().getNewest().getDisputed()) {
+            return Stream.empty();
+        }
+        return Stream.ofNullable(Habits.lastValue(
+                        topology.requireKind(one.sensor().kind()), one.model().toByteArray()))
+                .map(last -> new WaitingPush(one.sensor().id(), last.value(), last.atMillis()));
     }
 
     @Override
