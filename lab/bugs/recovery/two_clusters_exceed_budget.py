@@ -78,4 +78,6 @@ with Cluster(4) as rig:
         for b in range(a, len(contacts))
         if b - a + 1 > 3 + (contacts[b] - contacts[a] + 10) / 130
     ][:1]
+    if not any(at > recovered for at in contacts):
+        faults.append("no read arrived after the recovery")
     verdict(faults)
