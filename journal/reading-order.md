@@ -83,8 +83,8 @@ A sensor that both pushes and reports pays more. A push of another value in the 
 
 ## Limits
 
-- The 2 s by which a leader's clock may be off are allowed for [only where a push would be dropped](bugs/fast-leader-drops-push.md).
+- A leader's error is allowed for [as far as the other servers show it](bugs/fast-leader-drops-push.md).
 - A removed history [still rules out what ends before it](bugs/removed-history-blocks-correction.md).
 - A push's time is believed. A device whose clock is wrong can have its push put on the wrong side of a read.
-- A cluster whose time was behind, and steps forward, does not widen the intervals that it gave meanwhile. A step forward looks like a suspend, after which that would dispute every push from the pause.
+- A cluster whose time was behind, and steps forward, widens the intervals that it gave meanwhile [only if a gateway witnesses the step](bugs/push-after-step-forward.md).
 - After a clock's step back, a push from before the step that differs from the reading is disputed, not shown.

@@ -93,3 +93,7 @@ Every delay errs towards silence, so a reboot with a true clock costs no evidenc
 
 **Left.** Ages are too young until the gateway has answered. They stay so if it restarted as well, if the shard's sensors only push, or if the step is under 5 s.
 The test that is expected to fail stops its gateway, and still fails. That shard's data and every clock that it knows are then the same as after a shorter stop.
+
+**Why no rule can mend that.** Take a stop of 70 s with the clock set back by 60, and a stop of 10 s with a true clock. With no clock that outlasted the stop, the disk and every input are the same, so the answer is too.
+An age that is right for the second is too young for the first, and the step can be of any size. So the only safe answer is no age after any reboot, which means reading every sensor again. The brief forbids that.
+This does not cover a step of under 5 s beside a running gateway, or a second gateway that stayed up. Those could be narrowed, and have not been.

@@ -10,5 +10,11 @@
 
 **Test.** `ReadingOrderTest.aLeaderThatIsAheadDropsNoPushFromJustAfterASample`.
 
-**Limits.** If such a push is saved while the answer is still on its way, the answer wins. Disputing that too was tried: it kept a read from verifying beside a push from a second before it, which two cases of `PushesTest` require.
-Under a leader that is behind, a delayed push from up to 2 s before a read can replace it. Disputing that would hide every changed push in the 2 s after a read, and was not tried.
+**What that left.** A push that was saved while the answer was on its way still lost. Under a leader that was behind, a delayed push could replace a later read or report. Allowing 2 s everywhere was tried: it kept reads from verifying under true clocks, and failed two cases of `PushesTest`.
+
+**The second fix: measure the error.** Servers already ask each other for the time every 2 s. `Offsets` takes the middle of their answers, and the leader logs how far it is from that. The interval of each read and report grows by as much, on that side alone.
+With clocks that agree within 10 ms and a round trip, nothing changes. A push that its receiving server finds ahead may also be up to 2 s later than its arrival.
+
+**Tests.** `TrueOrderTest.theOrderHoldsUnderALeaderWhoseClockIsOff` and `PushesUnderSmallErrorsTest.shouldKeepAReadAgainstAnEarlierPushWhicheverServerIsBehind`.
+
+**Limit.** If a lone server, or most servers alike, are off, the cluster sees just what it would if the sender's clock were off the other way.

@@ -10,4 +10,8 @@
 
 **Test.** `ReadingOrderTest.aHistoryThatWasRemovedWithItsSensorGivesWayToACorrectedOne`.
 
-**Limits.** A push or a history from before the removed history's end is still dropped, since nothing tells it from a delayed one. The sensor is unchecked until its next reading. The script's second dock shows this, so the script still fails.
+**Without a removal.** Another check imported a file again in the right unit, and the gauges stayed on the wrong value (`lab/bugs/labels/corrected_history_keeps_wrong_value.py`). So the rule is now wider: a history replaces one with the same end and another value, readings and all.
+`ReadingOrderTest.aHistoryGivesWayToItsCorrectionButALaterPushDoesNot` holds that.
+
+**Where the script was wrong.** It also wanted a push from before the removed history's end to count. Take a true history, a removal by mistake, and a delayed push: the cluster gets the same requests, and would match on a value that it knows was replaced.
+No rule satisfies both. Unchecked is never a wrong answer, so `TrueOrderTest` stands. The script now requires that such a push leaves the dock unchecked, and that a later one counts.

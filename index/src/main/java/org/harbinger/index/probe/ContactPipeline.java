@@ -16,6 +16,7 @@ import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.ShardLeader;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
@@ -153,9 +154,10 @@ final class ContactPipeline {
             nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
         }
         if (nextEntry.getClosesCount() > earlierCloses) {
-            logClock(report, nextEntry.getCloses(earlierCloses).getId());
+            logClock(report, nextEntry.getCloses(earlierCloses).getId(), arrivedWallMillis);
         }
         dates.hear(report, arrivedWallMillis);
+        link.askedWallMillis(report).ifPresent(asked -> dates.pace(clockIn(report, asked, arrivedWallMillis)));
         for (Outcome crossing : report.getCrossingsList()) {
             if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
                     && nextEntry.getCrossingsCount() < MOST_CROSSINGS
@@ -180,14 +182,21 @@ final class ContactPipeline {
     }
 
     /** The report holds the outcome of this sensor's charge, and so was made after that. */
-    private void logClock(Report report, String id) {
+    private void logClock(Report report, String id, long arrivedWallMillis) {
         OpenCharge charge = state.openCharges().get(id);
         if (charge != null && !charge.getSuperseded()) {
-            nextEntry.setGatewayClock(GatewayClock.newBuilder()
-                    .setBootId(report.getBootId())
-                    .setClockMs(report.getClockMs())
-                    .setWallMs(charge.getChargedAtMs()));
+            nextEntry.setGatewayClock(clockIn(report, charge.getChargedAtMs(), arrivedWallMillis));
         }
+    }
+
+    private static GatewayClock clockIn(Report report, long askedWallMillis, long arrivedWallMillis) {
+        return GatewayClock.newBuilder()
+                .setBootId(report.getBootId())
+                .setClockMs(report.getClockMs())
+                .setSleptMs(report.getSleptMs())
+                .setWallMs(askedWallMillis)
+                .setHeardMs(arrivedWallMillis)
+                .build();
     }
 
     boolean isFull() {
@@ -258,7 +267,7 @@ final class ContactPipeline {
                                 + nextEntry.getGatewaysCount()
                                 + nextEntry.getArmsCount()
                         > 0
-                || nextEntry.getUndates()
+                || dates.hasFindings()
                 || nextEntry.getOutdatesAfterMs() != 0
                 || entryDue
                 || state.needsTick();
@@ -309,8 +318,17 @@ final class ContactPipeline {
             dates.noteDating();
         }
         Accounts.arrivedJustAfterAContact(state, Rests.MILLIS).forEach(id -> rests.begin(id, nowMillis));
-        term.commit(entry, tickMillis, state.contents().table().change())
-                .whenComplete((seqs, failure) -> transmit(charges, failure == null ? seqs : List.of()));
+        dates.addFindingsTo(entry);
+        ClockError error = clock.error();
+        if (!error.equals(ClockError.getDefaultInstance())) {
+            entry.setClockError(error);
+        }
+        term.commit(entry, tickMillis, state.contents().table().change()).whenComplete((seqs, failure) -> {
+            if (failure != null) {
+                dates.takeBack(entry);
+            }
+            transmit(charges, failure == null ? seqs : List.of());
+        });
     }
 
     /** Sends each probe whose charge is committed, once. One that is not sent is settled like any other. */

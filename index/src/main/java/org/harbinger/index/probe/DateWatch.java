@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.shard.Misdating;
 import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.GatewayClock;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Report;
@@ -22,6 +23,12 @@ final class DateWatch {
     /** A server that has held the shard for longer has kept time itself, so a faulty gateway cannot cost the shard its dates. */
     private static final long JUST_STARTED_NANOS = 900_000_000_000L;
 
+    /** A smaller gain is slewed, or is the difference between two leaders. */
+    private static final long LEAST_STEP_MILLIS = 2_000;
+
+    /** A gateway that is silent for so long gives way to another as the measure of gains. */
+    private static final long PACER_SILENCE_NANOS = 30_000_000_000L;
+
     private final ServerClock clock;
     /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
     private long datedLeadMillis = Long.MIN_VALUE;
@@ -34,11 +41,22 @@ final class DateWatch {
     /** What an earlier leader logged, until that gateway has been heard. */
     private @Nullable GatewayClock witness;
 
+    /** The last reading of the gateway's clock against which a step forward shows. */
+    private GatewayClock pacer;
+
+    private long pacerHeardNanos;
+
+    /** What has been found, and is not yet known to be in the log. */
+    private final Contacts.Builder unsaved = Contacts.newBuilder();
+
+    private OptionalLong knownGreatLossNanos = OptionalLong.empty();
     private boolean witnessedStepBack;
     private OptionalLong knownLossNanos = OptionalLong.empty();
 
     DateWatch(ServerClock clock, ShardState state) {
         this.clock = clock;
+        this.pacer = state.time().getGatewayClock();
+        this.pacerHeardNanos = clock.monotonicNanos();
         this.inheritedMillis = Misdating.latestMillis(state);
         this.inheritedUndatedMillis = state.time().getUndatedAtMs();
         boolean justStarted = clock.monotonicNanos() - state.heldSinceNanos() < JUST_STARTED_NANOS;
@@ -56,12 +74,78 @@ final class DateWatch {
         }
     }
 
+    /**
+     * Looks for a step forward. Only a gain that no delay explains counts, and then at the most that it may be.
+     *
+     * @param now of a report that was made between its {@code wall_ms} and its {@code heard_ms}
+     */
+    void pace(GatewayClock now) {
+        boolean same = pacer.getBootId() == now.getBootId();
+        boolean hasPacer = pacer.getHeardMs() != 0;
+        if (!clock.isCompared()
+                || clock.isInDoubt()
+                || now.getWallMs() > now.getHeardMs() + SLEW_MILLIS
+                || (hasPacer && !same && clock.monotonicNanos() - pacerHeardNanos < PACER_SILENCE_NANOS)) {
+            return;
+        }
+        double passedMillis = countedMillis(now) - countedMillis(pacer);
+        double leastGainMillis = (double) (now.getWallMs() - pacer.getHeardMs()) - passedMillis * (1 + Transit.DRIFT);
+        if (hasPacer && same && passedMillis >= 0 && leastGainMillis > LEAST_STEP_MILLIS) {
+            long gainMillis = now.getHeardMs() - pacer.getWallMs() - (long) (passedMillis * (1 - Transit.DRIFT));
+            unsaved.setGainedMs(unsaved.getGainedMs() + gainMillis);
+        } else if (hasPacer && same && now.getHeardMs() - now.getWallMs() > LEAST_STEP_MILLIS) {
+            return; // A step may lie between the request and this report, so the next must show it.
+        }
+        pacer = now;
+        pacerHeardNanos = clock.monotonicNanos();
+    }
+
+    private static double countedMillis(GatewayClock reading) {
+        return (double) reading.getClockMs() + (double) reading.getSleptMs();
+    }
+
+    /** Call it about once a second. Says whether it found that dates must be dropped. */
+    boolean look(ShardState state) {
+        boolean lostTrack = findsLossOfTrack(leadMillis());
+        OptionalLong greatLossNanos = clock.lostMuchNanos();
+        boolean great = findsStepBack(state) || (lostTrack && !greatLossNanos.equals(knownGreatLossNanos));
+        if (lostTrack) {
+            knownGreatLossNanos = greatLossNanos;
+        }
+        if (great || lostTrack) {
+            undate(!great);
+        }
+        return great || lostTrack;
+    }
+
+    private void undate(boolean sparesPushes) {
+        unsaved.setSparesPushes(sparesPushes && (unsaved.getSparesPushes() || !unsaved.getUndates()))
+                .setUndates(true);
+    }
+
+    boolean hasFindings() {
+        return unsaved.getUndates() || unsaved.getGainedMs() != 0;
+    }
+
+    /** Moves what has been found into an entry. */
+    void addFindingsTo(Contacts.Builder entry) {
+        entry.mergeFrom(unsaved.build());
+        unsaved.clear();
+    }
+
+    /** That entry may never reach the log. A step is seen only once, so the next entry must say it again. */
+    void takeBack(Contacts.Builder entry) {
+        if (entry.getUndates()) {
+            undate(entry.getSparesPushes());
+        }
+        unsaved.setGainedMs(unsaved.getGainedMs() + entry.getGainedMs());
+    }
+
     void noteDating() {
         datedLeadMillis = Math.max(datedLeadMillis, leadMillis());
     }
 
-    /** Call it about once a second. */
-    boolean findsWrongDates(ShardState state) {
+    private boolean findsStepBack(ShardState state) {
         // Earlier leaders dated by this time, and pushes are accepted by it, so its step back spoils their dates too.
         if (clock.isCompared() && !clock.isInDoubt()) {
             noteDating();
@@ -74,10 +158,8 @@ final class DateWatch {
             datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
         }
         witnessedStepBack &= state.time().getUndatedAtMs() == inheritedUndatedMillis;
-        boolean lostTrack = findsLossOfTrack(leadMillis);
         return wentBack
                 || witnessedStepBack
-                || lostTrack
                 || missedStepBack(state)
                 || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
     }

@@ -1,6 +1,7 @@
 package org.harbinger.index.probe;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Reason;
@@ -180,6 +181,13 @@ final class GatewayLink {
             crossings = 0;
         }
         return ++crossings <= Math.max(LEAST_CROSSINGS_A_SECOND, capacityPerSecond());
+    }
+
+    /** When the request that a report answers was sent, if that was the last one. */
+    OptionalLong askedWallMillis(Report report) {
+        return report.getNonce() == sentNonce && sentNonce != 0
+                ? OptionalLong.of(sentWallMillis)
+                : OptionalLong.empty();
     }
 
     /** How much longer than usual a report that has been heard was on its way. */

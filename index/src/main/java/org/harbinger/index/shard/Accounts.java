@@ -45,6 +45,11 @@ public final class Accounts {
             if (entry.hasGatewayClock()) {
                 time.setGatewayClock(entry.getGatewayClock());
             }
+            if (entry.hasClockError()) {
+                time.setClockError(entry.getClockError());
+            } else {
+                time.clearClockError();
+            }
         }
         state.time =
                 time.setTickMs(Math.max(time.getTickMs(), entry.getTickMs())).build();
@@ -53,7 +58,10 @@ public final class Accounts {
         }
         UnrecordedMoves.date(state, entry.getMovesWereRecorded());
         if (entry.getUndates()) {
-            Misdating.undate(state);
+            Misdating.undate(state, state.saferRules && entry.getSparesPushes());
+        }
+        if (state.saferRules && entry.getGainedMs() > 0) {
+            Misdating.allowForGain(state, entry.getGainedMs());
         }
         if (entry.getOutdatesAfterMs() != 0) {
             FutureModels.outdate(state, entry.getOutdatesAfterMs());

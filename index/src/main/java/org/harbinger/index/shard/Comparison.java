@@ -35,6 +35,7 @@ final class Comparison {
     private final ShardContext context;
     private final Group group;
     private final Set<String> unlogged = new LinkedHashSet<>();
+    private final ModelComparison models = new ModelComparison();
     private Stage stage = Stage.CATCHING_UP;
     private boolean busy;
 
@@ -74,6 +75,7 @@ final class Comparison {
 
     void apply(ShardState state, Compare compare) {
         unlogged.addAll(take(state, compare));
+        models.apply(state, compare);
     }
 
     boolean isOver(ShardState state) {
@@ -82,7 +84,14 @@ final class Comparison {
 
     /** Housekeeping, once a second. */
     void tend(ShardState state) {
-        if (busy || state.table.slots() == 0 || !group.isSound() || isOver(state)) {
+        if (busy || state.table.slots() == 0 || !group.isSound()) {
+            return;
+        }
+        if (isOver(state)) {
+            Compare next = models.next(state);
+            if (next != null) {
+                submit(next, List.of());
+            }
             return;
         }
         SensorTable table = state.table;
@@ -129,6 +138,10 @@ final class Comparison {
                     .setReading(held.getCarried().getReading()));
             unlogged.remove(id);
         }
+        submit(compare.build(), ids);
+    }
+
+    private void submit(Compare compare, List<String> ids) {
         busy = true;
         var _ = context.submit(group, Command.newBuilder().setCompare(compare).build())
                 .whenCompleteAsync(

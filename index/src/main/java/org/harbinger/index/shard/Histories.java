@@ -31,6 +31,10 @@ final class Histories {
         } else if (end != null) {
             Observation seen = new Observation(
                     Source.HISTORY, end.value(), TimeInterval.at(end.atMillis()), end.atMillis(), HEARD_MILLIS);
+            if (ReadingOrder.correctsHistory(state, slot, seen) && lastReadMillis == end.atMillis()) {
+                state.keepOnlyHabits(slot);
+                lastReadMillis = Long.MIN_VALUE;
+            }
             Order order = ReadingOrder.admit(state, slot, seen);
             counts = order == Order.LATER || order == Order.ALIKE;
             boolean closedSince = order == Order.EARLIER && state.table.has(slot, SensorTable.ANSWERED_OUT);

@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.Observation.Source;
 
 /**
  * Gets rid of dates that a wrong clock gave. An observation that is dated in the future would pass for new when that time came, and the
@@ -51,15 +52,25 @@ public final class Misdating {
                         || undatedMillis > nowMillis + EvidenceAge.SKEW_MILLIS);
     }
 
-    static void undate(ShardState state) {
+    /** The cluster's time has stepped forward. Earlier dates make evidence too old, which is safe, but not for its order. */
+    static void allowForGain(ShardState state, long gainedMillis) {
+        state.time = state.time.toBuilder().clearGatewayClock().build();
+        IntStream.range(0, state.table.slots())
+                .filter(state::owns)
+                .forEach(slot -> ReadingOrder.allowForGain(state, slot, gainedMillis));
+    }
+
+    /** shard.proto explains {@code sparesPushes}. */
+    static void undate(ShardState state, boolean sparesPushes) {
         state.time = state.time.toBuilder()
                 .setUndatedAtMs(state.time.getWallMs())
                 .clearGatewayClock()
                 .build();
         IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
-            boolean restsOnReading = restsOnReading(state, slot);
+            boolean spared = sparesPushes && restsOnPush(state, slot);
+            boolean restsOnReading = !spared && restsOnReading(state, slot);
             state.unvouch(slot);
-            if (state.saferRules) {
+            if (state.saferRules && !spared) {
                 keepOrder(state, slot);
             }
             state.arms.set(slot, null);
@@ -70,6 +81,11 @@ public final class Misdating {
                 state.keepOnlyHabits(slot);
             }
         });
+    }
+
+    private static boolean restsOnPush(ShardState state, int slot) {
+        NewestObservation newest = state.newest.get(slot);
+        return newest != null && newest.source() == Source.PUSHED;
     }
 
     private static void keepOrder(ShardState state, int slot) {

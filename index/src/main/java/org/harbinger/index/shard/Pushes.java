@@ -173,13 +173,7 @@ final class Pushes {
     /** Takes a push that is later than the sensor's last, and says whether it was the newest. */
     static boolean take(ShardState state, int slot, Push push, double value, long nowMillis) {
         Use use = note(state, slot, push, value);
-        // Its arrival bounds the date of a push whose clock is ahead.
-        long dateMillis = push.getTakenAtMs() - push.getAheadMs();
-        // A time in whole seconds may stand for any moment of that second.
-        boolean truncated = push.getAheadMs() == 0 && dateMillis % 1_000 == 0;
-        long latestMillis = truncated ? Math.clamp(nowMillis, dateMillis, dateMillis + 999) : dateMillis;
-        TimeInterval when = new TimeInterval(dateMillis, latestMillis);
-        Observation seen = new Observation(Source.PUSHED, value, when, dateMillis, nowMillis);
+        Observation seen = observationIn(push, Source.PUSHED, value, nowMillis);
         Order order = ReadingOrder.admit(state, slot, seen);
         boolean news = ReadingOrder.isNews(state, slot, seen, order);
         if (news && !seen.isOutOfService()) {
@@ -188,14 +182,35 @@ final class Pushes {
         return news;
     }
 
+    /** Its arrival bounds the date of a push that is ahead. For its order, the clock of the server that took it may be the wrong one. */
+    private static Observation observationIn(Push push, Source source, double value, long nowMillis) {
+        long dateMillis = push.getTakenAtMs() - push.getAheadMs();
+        // A time in whole seconds may stand for any moment of that second.
+        boolean truncated = push.getAheadMs() == 0 && dateMillis % 1_000 == 0;
+        long latestMillis = truncated
+                ? Math.clamp(nowMillis, dateMillis, dateMillis + 999)
+                : dateMillis + Math.min(push.getAheadMs(), ReadingOrder.MOST_CLOCK_ERROR_MILLIS);
+        return new Observation(source, value, new TimeInterval(dateMillis, latestMillis), dateMillis, nowMillis);
+    }
+
+    /** Whether a push has a time in whole seconds, and the sensor's last has a finer one within that second. */
+    private static boolean mayFollowLast(ShardState state, int slot, Push push) {
+        long earlierMillis = state.uplinks.lastMillis(slot) - push.getTakenAtMs();
+        return push.getTakenAtMs() % 1_000 == 0 && 0 < earlierMillis && earlierMillis < 1_000;
+    }
+
     /**
-     * Takes a push that is no later than the sensor's last. If that is still the newest, but a removal or a recovery has dropped its
-     * reading, a repeat brings it back.
+     * Takes a push that is no later than the sensor's last. If that is still the newest, but a removal, a recovery or a clock's step has
+     * dropped its reading or its date, a repeat brings it back.
      *
      * @return false if it has the time of the newest, and says something else
      */
     private static boolean takeRepeat(ShardState state, int slot, Push push, double value, long nowMillis) {
         NewestObservation known = state.newest.get(slot);
+        if (known != null && !known.says(value) && mayFollowLast(state, slot, push)) {
+            ReadingOrder.admit(state, slot, observationIn(push, Source.MIXED, value, nowMillis));
+            return true;
+        }
         if (known == null
                 || (known.source() != Source.PUSHED && known.source() != Source.MIXED)
                 || known.disputed()
@@ -205,6 +220,19 @@ final class Pushes {
         }
         if (!known.says(value)) {
             return false;
+        }
+        if (!known.when().isDated()
+                && known.source() == Source.PUSHED
+                && push.getTakenAtMs() <= known.when().latestMillis()) {
+            // Its time was past by the clock that replaced the wrong one, so it is as good as that of a push that comes
+            // late.
+            known = known.saidIn(
+                    new TimeInterval(push.getTakenAtMs(), known.when().latestMillis()));
+            state.newest.set(slot, known);
+            if (known.isValue()) {
+                learn(state, slot, asNewest(known, value, nowMillis), Use.SETS_VALUE);
+                return true;
+            }
         }
         if (known.when().isDated() && !known.isValue()) {
             state.table.setAnsweredOut(slot, TimeInterval.at(known.when().earliestMillis()));

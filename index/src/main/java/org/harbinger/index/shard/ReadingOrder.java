@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import java.math.BigDecimal;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/reading-order.md.
  */
 final class ReadingOrder {
-    /** How far a leader's clock may be ahead before the others outvote it. */
-    private static final long LEADER_AHEAD_MILLIS = 2_000;
+    /** How far a server's clock may be off before the others outvote it. */
+    static final long MOST_CLOCK_ERROR_MILLIS = 2_000;
 
     /** How an observation compares with all that its sensor had said. */
     enum Order {
@@ -41,10 +42,16 @@ final class ReadingOrder {
 
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
-        NewestObservation known =
-                replacesForgottenHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
+        NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
         Order order = known == null || askedSince ? Order.LATER : compare(seen, known);
-        NewestObservation next = new NewestObservation(seen.source(), seen.when(), (float) seen.value(), false);
+        float value = (float) seen.value();
+        if (known != null && order == Order.DISPUTED && isRoundedCopy(seen, known)) {
+            // The push's figure is kept, since its repeats are compared with it.
+            value = seen.source() == Source.PUSHED ? value : known.value();
+            known = new NewestObservation(known.source(), known.when(), value, false);
+            order = Order.ALIKE;
+        }
+        NewestObservation next = new NewestObservation(seen.source(), seen.when(), value, false);
         if (known != null) {
             next = order == Order.LATER ? next.saidIn(after(known.when(), seen.when())) : known.or(next);
         }
@@ -74,15 +81,28 @@ final class ReadingOrder {
         if (precedes(seen.when(), known.when())) {
             return !known.says(seen.value()) && skewMayHideLaterPush(seen, known) ? Order.DISPUTED : Order.EARLIER;
         }
-        boolean uploadedAgain = seen.source() == Source.HISTORY && known.source() == Source.HISTORY;
-        return known.says(seen.value()) ? Order.ALIKE : uploadedAgain ? Order.EARLIER : Order.DISPUTED;
+        return known.says(seen.value()) ? Order.ALIKE : Order.DISPUTED;
+    }
+
+    /** A device may store the sample that it pushes with more or fewer decimals. One is the least, so counts never pass for copies. */
+    private static boolean isRoundedCopy(Observation seen, NewestObservation known) {
+        boolean mayBeOneSample = seen.source() == Source.PUSHED
+                ? known.source() == Source.STORED
+                : seen.source() == Source.STORED && (known.source() == Source.PUSHED || known.source() == Source.MIXED);
+        if (!mayBeOneSample || known.disputed() || !Float.isFinite(known.value() - (float) seen.value())) {
+            return false;
+        }
+        BigDecimal one = new BigDecimal(Float.toString(known.value())).stripTrailingZeros();
+        BigDecimal other = new BigDecimal(Float.toString((float) seen.value())).stripTrailingZeros();
+        int decimals = Math.max(1, Math.min(one.scale(), other.scale()));
+        return one.subtract(other).abs().compareTo(BigDecimal.valueOf(5, decimals + 1)) <= 0;
     }
 
     /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
     private static boolean skewMayHideLaterPush(Observation seen, NewestObservation known) {
         return seen.source() == Source.PUSHED
                 && (known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED)
-                && seen.when().latestMillis() > known.when().earliestMillis() - LEADER_AHEAD_MILLIS;
+                && seen.when().latestMillis() > known.when().earliestMillis() - MOST_CLOCK_ERROR_MILLIS;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */
@@ -105,7 +125,7 @@ final class ReadingOrder {
             case STORED ->
                 known.source() == Source.STORED
                         && known.isValue()
-                        && seen.dateMillis() > known.when().earliestMillis();
+                        && seen.when().earliestMillis() > known.when().earliestMillis();
             case MEASURED_ON_REQUEST, HISTORY, MIXED -> false;
         };
     }
@@ -167,13 +187,13 @@ final class ReadingOrder {
                 : known;
     }
 
-    /** A history whose readings are gone, as after a removal, still rules out what is earlier, but not its own correction. */
-    private static boolean replacesForgottenHistory(ShardState state, int slot, Observation seen) {
+    /** A history gives way to a later upload with the same end, if that differs or its own readings are gone, as after a removal. */
+    static boolean correctsHistory(ShardState state, int slot, Observation seen) {
         NewestObservation known = seen.source() == Source.HISTORY ? state.newest.get(slot) : null;
         return known != null
                 && known.source() == Source.HISTORY
                 && known.when().equals(seen.when())
-                && state.contents.forecaster().lastReadMillis(slot) < seen.dateMillis();
+                && (!known.says(seen.value()) || state.contents.forecaster().lastReadMillis(slot) < seen.dateMillis());
     }
 
     private static boolean isInTheFuture(@Nullable NewestObservation known, long nowMillis) {
@@ -203,6 +223,19 @@ final class ReadingOrder {
         state.newest.set(slot, known.saidIn(when));
         if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
             state.table.setAnsweredOut(slot, when);
+        }
+    }
+
+    /** The clock that dated the newest may have been behind by so much. Pushes and histories bring their own dates. */
+    static void allowForGain(ShardState state, int slot, long gainedMillis) {
+        NewestObservation known = state.newest.get(slot);
+        long nowMillis = state.time.getWallMs();
+        if (known != null
+                && known.source() != Source.PUSHED
+                && known.source() != Source.HISTORY
+                && known.when().latestMillis() < nowMillis) {
+            long latestMillis = Math.min(known.when().latestMillis() + gainedMillis, nowMillis);
+            state.newest.set(slot, known.saidIn(new TimeInterval(known.when().earliestMillis(), latestMillis)));
         }
     }
 }

@@ -12,6 +12,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.ReadingOrder.Order;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -45,6 +46,7 @@ public final class Readings {
         } else if (close.getRules() > ReleasedReadings.LAST_RULES) {
             PointReadings.learnAnswer(state, slot, close, charge);
         } else {
+            state.relearnt = true;
             ReleasedReadings.learnAnswer(state, slot, close, charge);
         }
     }
@@ -193,7 +195,7 @@ public final class Readings {
         return observation(
                 measured ? Source.MEASURED_ON_REQUEST : Source.STORED,
                 close,
-                new TimeInterval(dateMillis, heardMillis - leastAgeMillis),
+                byLeadersClock(state, dateMillis, heardMillis - leastAgeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
@@ -205,9 +207,15 @@ public final class Readings {
         return observation(
                 source,
                 report,
-                new TimeInterval(dateMillis, madeMillis),
+                byLeadersClock(state, dateMillis, madeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
+    }
+
+    /** Either the leader or the other servers may have the time that pushes are dated by, so the interval covers both. */
+    private static TimeInterval byLeadersClock(ShardState state, long earliestMillis, long latestMillis) {
+        ClockError error = state.time.getClockError();
+        return new TimeInterval(earliestMillis - error.getAheadMs(), latestMillis + error.getBehindMs());
     }
 
     /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */

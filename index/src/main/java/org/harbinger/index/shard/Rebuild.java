@@ -51,6 +51,7 @@ final class Rebuild {
             Pushes.apply(built, command.getObserve());
         } else if (command.hasCompare()) {
             Comparison.take(built, command.getCompare());
+            ModelComparison.take(built, command.getCompare());
         } else {
             new Registrar(built, clock.monotonicNanos()).apply(command);
         }

@@ -86,6 +86,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
                 .setOldestChange(oldestChange)
                 .setTime(state.time)
                 .setCompared(state.compared)
+                .setRelearnt(state.relearnt)
                 .setSaferRules(state.saferRules)
                 .setFenceRows(fences.size())
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))

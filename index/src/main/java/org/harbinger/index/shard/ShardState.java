@@ -83,6 +83,8 @@ public final class ShardState {
     boolean saferRules;
     /** See {@link Comparison}. Replicas may differ in it. */
     boolean compared;
+    /** See {@link ModelComparison}. Replicas may differ in it. */
+    boolean relearnt;
     /** When this process began to hold the shard, on its monotonic clock. It is not stored. */
     long heldSinceNanos;
 
@@ -130,6 +132,7 @@ public final class ShardState {
         writableToCell = info.getWritableToCell();
         awaitsActivation = header.getAwaitsActivation();
         compared = header.getCompared();
+        relearnt = header.getRelearnt();
         saferRules = header.getSaferRules();
         forecaster.learnBy(saferRules ? LearningRules.CURRENT : LearningRules.CREDULOUS);
         time = header.getTime();

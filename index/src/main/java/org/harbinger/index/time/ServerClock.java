@@ -6,6 +6,7 @@ import org.harbinger.api.SuspendWatch;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.time.Agreement.Choice;
 import org.harbinger.index.time.wire.Times;
 import org.harbinger.runtime.Clock;
@@ -54,6 +55,8 @@ public final class ServerClock implements Clock {
     private volatile Judged judged;
     private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
     private volatile long lostTracks;
+    private volatile OptionalLong lostMuchNanos = OptionalLong.empty();
+    private volatile ClockError error = ClockError.getDefaultInstance();
     private volatile boolean compared;
     private volatile boolean firstAnswerAgreed;
     private volatile boolean leadsAlone;
@@ -150,6 +153,16 @@ public final class ServerClock implements Clock {
     /** When that last happened, on the monotonic clock. */
     public OptionalLong lostTrackNanos() {
         return lostTrackNanos;
+    }
+
+    /** The same, leaving out steps of its own wall clock that are no greater than a push's time may be off. */
+    public OptionalLong lostMuchNanos() {
+        return lostMuchNanos;
+    }
+
+    /** See {@link Offsets}. */
+    public ClockError error() {
+        return error;
     }
 
     /** Whether its time has been held to another server's since it started, or there is none to ask. */
@@ -278,6 +291,11 @@ public final class ServerClock implements Clock {
         boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
         boolean steppedBack = doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS;
         if (setBackAlone || others.disputes(time) || (steppedBack && !others.hasWitness(lostTracks))) {
+            if (setBackAlone
+                    || others.disputes(time)
+                    || Math.max(doubtedMillis, -gainMillis) > EvidenceAge.SKEW_MILLIS) {
+                lostMuchNanos = OptionalLong.of(system.monotonicNanos());
+            }
             lostTrackNanos = OptionalLong.of(system.monotonicNanos());
             lostTracks = Math.max(lostTracks + 1, heard.mostLostTracks());
         } else {
@@ -293,6 +311,7 @@ public final class ServerClock implements Clock {
                     time.lead() > own ? "behind" : "ahead of");
         }
         goesByOthers = !ownStands;
+        error = witnesses.errorOf(ownStands ? own : time.lead());
         disputed = !time.confirmed() && others.anyDiffersFrom(own);
         // Only a pair can afford to ask so often.
         boolean borrowed = goesByOthers && !time.confirmed() && heard.answers().size() == 1;

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.time.wire.Times;
 import org.harbinger.runtime.Loop;
 
@@ -29,6 +30,7 @@ final class Witnesses {
     private final Loop loop;
     private final LongSupplier monotonicMillis;
     private final RandomGenerator random;
+    private final Offsets offsets = new Offsets();
     private List<String> chosen = List.of();
     private int roundsLeft;
 
@@ -64,6 +66,11 @@ final class Witnesses {
                 loop);
     }
 
+    /** By the last few seconds' answers. */
+    ClockError errorOf(long leadMillis) {
+        return offsets.errorOf(leadMillis, monotonicMillis.getAsLong());
+    }
+
     private List<String> others() {
         List<String> others = new ArrayList<>(rpc.addresses().keySet());
         others.remove(rpc.self());
@@ -89,15 +96,17 @@ final class Witnesses {
                 .thenApply(reply -> Futures.parse(Times.parser(), reply))
                 .handle((theirs, failure) -> {
                     long nowMillis = monotonicMillis.getAsLong();
-                    return failure != null || nowMillis - sentMillis > ASK_TIMEOUT.toMillis()
-                            ? Optional.empty()
-                            : Optional.of(new Agreement.Answer(
-                                    theirs.getOwnMs() - nowMillis,
-                                    theirs.getWallMs() - nowMillis,
-                                    theirs.getInDoubt(),
-                                    theirs.getMayBeBehind(),
-                                    theirs.getLostTracks(),
-                                    theirs.getConfirmed()));
+                    if (failure != null || nowMillis - sentMillis > ASK_TIMEOUT.toMillis()) {
+                        return Optional.empty();
+                    }
+                    offsets.note(server, theirs.getOwnMs(), sentMillis, nowMillis);
+                    return Optional.of(new Agreement.Answer(
+                            theirs.getOwnMs() - nowMillis,
+                            theirs.getWallMs() - nowMillis,
+                            theirs.getInDoubt(),
+                            theirs.getMayBeBehind(),
+                            theirs.getLostTracks(),
+                            theirs.getConfirmed()));
                 });
     }
 }

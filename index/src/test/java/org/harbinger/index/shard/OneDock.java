@@ -9,6 +9,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Charge;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
@@ -39,6 +40,9 @@ final class OneDock {
             .setGateway("g")
             .setReports(true)
             .setReadsPerHour(30);
+    /** How far the leader's clock is ahead of the true time, which all arguments are in. */
+    int leaderAheadMillis;
+
     private long tickMillis;
 
     OneDock() {
@@ -59,7 +63,7 @@ final class OneDock {
     long charge(boolean arms) {
         contacts(Contacts.newBuilder());
         tickMillis += 86_400_000;
-        OpenCharge.Builder open = OpenCharge.newBuilder().setGateway("g").setChargedAtMs(nowMillis);
+        OpenCharge.Builder open = OpenCharge.newBuilder().setGateway("g").setChargedAtMs(nowMillis + leaderAheadMillis);
         if (arms) {
             open.setBudget(30)
                     .setArm(ArmTerms.newBuilder()
@@ -82,7 +86,7 @@ final class OneDock {
     /** @param ageMillis 0 unless it is a stored sample */
     void answer(long seq, double value, long ageMillis, long heardMillis) {
         Close.Builder close =
-                close(seq, value, ageMillis > 0).setAgeMs(ageMillis).setHeardAtMs(heardMillis);
+                close(seq, value, ageMillis > 0).setAgeMs(ageMillis).setHeardAtMs(heardMillis + leaderAheadMillis);
         contacts(Contacts.newBuilder().addCloses(close));
     }
 
@@ -92,7 +96,7 @@ final class OneDock {
                         .setReport(close(seq, value, true).setAgeMs(0))
                         .setGateway("g")
                         .setCell(state.table.cell(slot()))
-                        .setHeardAtMs(heardMillis)));
+                        .setHeardAtMs(heardMillis + leaderAheadMillis)));
     }
 
     void uploadHistory(double lastValue, long endMillis) {
@@ -226,7 +230,13 @@ final class OneDock {
     }
 
     private List<Long> contacts(Contacts.Builder entry) {
-        entry.setTerm(1).setAtMs(nowMillis).setTickMs(tickMillis).setSeenChange(state.table.change());
+        entry.setClockError(ClockError.newBuilder()
+                .setAheadMs(Math.max(0, leaderAheadMillis))
+                .setBehindMs(Math.max(0, -leaderAheadMillis)));
+        entry.setTerm(1)
+                .setAtMs(nowMillis + leaderAheadMillis)
+                .setTickMs(tickMillis)
+                .setSeenChange(state.table.change());
         return Accounts.apply(state, entry.build(), (_, _) -> {});
     }
 }

@@ -6,6 +6,8 @@ import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_NEWEST;
 
+import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.wire.Carried;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -302,5 +304,80 @@ class ReadingOrderTest {
 
         assertThat(dock.push(0, takenMillis)).isEqualTo(PUSH_FATE_CONTRADICTS);
         assertThat(dock.push(12, takenMillis)).isEqualTo(PUSH_FATE_KNOWN);
+    }
+
+    @Test
+    void aHistoryGivesWayToItsCorrectionButALaterPushDoesNot() {
+        long endMillis = dock.nowMillis - 100_000;
+        dock.uploadHistory(8, endMillis);
+        dock.uploadHistory(9, endMillis);
+        assertThat(dock.evidence()).isEqualTo("9");
+
+        dock.push(3, endMillis + 1);
+        dock.uploadHistory(10, endMillis);
+        assertThat(dock.evidence()).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 0, unchecked", "NaN, 0, out of service", "12, 1000, out of service"})
+    void aTimeInWholeSecondsMayBeLaterThanAPushInThatSecond(double value, long earlierMillis, String evidence) {
+        dock.push(OUT, dock.nowMillis);
+        dock.run(200);
+
+        dock.push(value, dock.nowMillis / 1_000 * 1_000 - earlierMillis);
+        assertThat(dock.evidence()).isEqualTo(evidence);
+
+        dock.run(1_000);
+        dock.push(3, dock.nowMillis / 1_000 * 1_000);
+        assertThat(dock.evidence()).isEqualTo("3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12, 120000, 12", "NaN, 120000, out of service", "12, 30000, unchecked"})
+    void aRepeatGivesAPushItsDateBackUnlessThatWasInTheFutureAfterTheStep(
+            double value, long ageMillis, String evidence) {
+        long takenMillis = dock.nowMillis - ageMillis;
+        dock.push(5, takenMillis - 2_000);
+        dock.push(value, takenMillis);
+        dock.stepClockBack(38_000);
+        dock.run(60_000);
+
+        dock.push(5, takenMillis - 2_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+
+        dock.push(value, takenMillis);
+        assertThat(dock.evidence()).isEqualTo(evidence);
+    }
+
+    @Test
+    void aLateAnswerDoesNotBackdateASmallMove() {
+        long seq = dock.charge(false);
+        long heardMillis = dock.nowMillis + 100;
+        dock.run(9_000);
+        dock.moveToAnotherShard(8 / 111_195.0, 0);
+        long movedMillis = dock.nowMillis;
+
+        dock.answer(seq, 12, 0, heardMillis);
+
+        assertThat(dock.reading()).isEqualTo(12);
+        assertThat(dock.state.locationEpochs.get(dock.slot()).getNudgedAtMs()).isEqualTo(movedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1.234, 1.23, ALIKE",
+        "1.2, 1.234, ALIKE",
+        "1.234, 1.24, DISPUTED",
+        "1.2, 1.3, DISPUTED",
+        "10, 12, DISPUTED"
+    })
+    void aStoredSampleAgreesWithAPushOfWhichItIsARoundedCopy(double pushed, double stored, ReadingOrder.Order order) {
+        long atMillis = dock.nowMillis;
+        TimeInterval when = TimeInterval.at(atMillis);
+        ReadingOrder.admit(dock.state, dock.slot(), new Observation(Source.PUSHED, pushed, when, atMillis, atMillis));
+
+        assertThat(ReadingOrder.admit(
+                        dock.state, dock.slot(), new Observation(Source.STORED, stored, when, atMillis, atMillis)))
+                .isEqualTo(order);
     }
 }

@@ -211,7 +211,7 @@ class ServiceOrderTest {
         answer(Ending.ENDING_STALE_READING, 600_000);
         answer(Ending.ENDING_OUT_OF_SERVICE, 0);
         if (cause.equals("clock")) {
-            Misdating.undate(state);
+            Misdating.undate(state, false);
         } else {
             LostLedgers.distrustAll(state, 1 << 20, cause.equals("restore"), true);
         }

@@ -75,6 +75,16 @@ class TrueOrderTest {
                         .run(random.nextInt(SAYINGS), upsets[random.nextInt(1, upsets.length)]));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1_900, -700, 700, 1_900})
+    void theOrderHoldsUnderALeaderWhoseClockIsOff(int aheadMillis) {
+        inEveryOrder(new SplittableRandom(aheadMillis), 10, order -> {
+            Delivery delivery = new Delivery(order, true);
+            delivery.dock.leaderAheadMillis = aheadMillis;
+            delivery.run(-1, Upset.NONE);
+        });
+    }
+
     private static void inEveryOrder(SplittableRandom random, long leastGapMillis, Consumer<List<Said>> check) {
         for (int story = 0; story < STORIES; story++) {
             permute(List.of(), draw(random, leastGapMillis), check);

@@ -10,7 +10,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock reads 0, and 30 s later a read finds 7. The push of the 0 arrives only after a reboot. */
 @Tag("fast")
@@ -25,9 +24,6 @@ class PushAfterStepForwardTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the read keeps the slow clocks' date: journal/bugs/push-after-step-forward.md",
-            withExceptions = AssertionError.class)
     void shouldKeepTheReadIfTheClocksWereBehind() {
         assertThat(valueAfterClocksWereBehindBy(Duration.ofMinutes(2))).isEqualTo(7);
     }

@@ -1,0 +1,46 @@
+package org.harbinger.index.time;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.harbinger.index.shard.wire.ClockError;
+
+/**
+ * Measures an error of this server's time that is too small for an {@link Agreement} to correct. The middle of all servers' times
+ * stands for the true one, so a minority of wrong clocks casts no doubt on the others. Times are leads, as there. Thread-safe.
+ */
+final class Offsets {
+    /** Clocks under NTP differ by less. */
+    private static final long NOISE_MILLIS = 10;
+
+    /** Five rounds of questions. */
+    private static final long KEPT_MILLIS = 10_000;
+
+    private record Sample(long leastLead, long mostLead, long atMillis) {
+        /** The most by which that server is ahead, or behind if negative. 0 if the question's journey may explain it all. */
+        long from(long lead) {
+            return leastLead > lead + NOISE_MILLIS
+                    ? mostLead - lead
+                    : mostLead < lead - NOISE_MILLIS ? leastLead - lead : 0;
+        }
+    }
+
+    private final Map<String, Sample> byServer = new HashMap<>();
+
+    /** A server had that time between two moments on the monotonic clock. */
+    synchronized void note(String server, long theirMillis, long sentMillis, long nowMillis) {
+        byServer.put(server, new Sample(theirMillis - nowMillis, theirMillis - sentMillis, nowMillis));
+    }
+
+    synchronized ClockError errorOf(long lead, long nowMillis) {
+        byServer.values().removeIf(sample -> nowMillis - sample.atMillis > KEPT_MILLIS);
+        LongStream others = byServer.values().stream()
+                .filter(sample -> Agreement.isNear(sample.leastLead, lead))
+                .mapToLong(sample -> sample.from(lead));
+        long[] all = LongStream.concat(LongStream.of(0), others).sorted().toArray();
+        return ClockError.newBuilder()
+                .setAheadMs((int) Math.max(0, -all[(all.length - 1) / 2]))
+                .setBehindMs((int) Math.max(0, all[all.length / 2]))
+                .build();
+    }
+}

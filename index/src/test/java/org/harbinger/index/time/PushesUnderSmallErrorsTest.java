@@ -1,0 +1,50 @@
+package org.harbinger.index.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Pushes with true times, beside a server whose clock is off by too little for the others to outvote it. */
+@Tag("fast")
+class PushesUnderSmallErrorsTest {
+    private static final Sensor DOCK = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
+
+    @ParameterizedTest
+    @CsvSource({"0", "1", "2"})
+    void shouldKeepAReadAgainstAnEarlierPushWhicheverServerIsBehind(int server) {
+        TestCluster cluster = new TestCluster(1, 3);
+        cluster.await(cluster.registry().put(DOCK));
+        cluster.machine(cluster.running().get(server)).clock().jump(Duration.ofMillis(-900));
+        cluster.runSeconds(900); // Its time slews by 1 ms a second.
+        PushedReading delayed = PushedReading.of(DOCK.id(), 0, cluster.sim.nowMillis() - 1);
+        assertThat(cluster.demand(DOCK).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+
+        cluster.await(cluster.registry().push(List.of(delayed), ""));
+
+        assertThat(cluster.await(cluster.registry().get(DOCK.id())).reading().value())
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "30, true"})
+    void shouldKeepAPushThroughOnlyASmallStepBack(int seconds, boolean undated) {
+        TestCluster cluster = new TestCluster(1, 1);
+        Sensor unread = DOCK.withDevice("", 0);
+        cluster.await(cluster.registry().put(unread));
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 25, cluster.sim.nowMillis())), ""));
+
+        cluster.machine(cluster.running().getFirst()).clock().jump(Duration.ofSeconds(-seconds));
+        cluster.runSeconds(15);
+
+        assertThat(cluster.demand(unread).rows().ageSeconds(0) == Rows.NO_AGE).isEqualTo(undated);
+    }
+}
