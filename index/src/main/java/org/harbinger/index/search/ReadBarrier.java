@@ -1,7 +1,11 @@
 package org.harbinger.index.search;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.QuorumRead;
 import org.harbinger.cluster.ReadPoint;
@@ -25,29 +29,11 @@ abstract class ReadBarrier {
 
     private static final long LONGEST_RETRY_NANOS = 40_000_000;
 
-    /**
-     * Stands between the shared rounds and a read, until that is decided. A stalled round outlasts the reads that give up on it,
-     * and would keep their whole queries, rows and all, which are then charged to nobody.
-     */
-    private static final class Listener {
-        private @Nullable ReadBarrier barrier;
-
-        void onLeader(ReadPoint point, @Nullable Throwable failure) {
-            if (barrier != null) {
-                barrier.onLeader(failure == null ? point : null);
-            }
-        }
-
-        void onQuorum(QuorumRead read, @Nullable Throwable failure) {
-            if (barrier != null) {
-                barrier.onQuorum(failure == null ? read : null);
-            }
-        }
-    }
-
     private final Group group;
     private final Loop loop;
-    private final Listener listener = new Listener();
+    private final RoundWaits rounds;
+    private final List<Cancellable> waits = new ArrayList<>(2);
+    private boolean closed;
     private @Nullable CompletableFuture<ReadPoint> confirming;
     private Cancellable leaderTimer = () -> {};
     private Cancellable quorumTimer = () -> {};
@@ -55,7 +41,8 @@ abstract class ReadBarrier {
     private boolean mayWait;
     private long retryNanos = 1_000_000;
 
-    ReadBarrier(Group group, Loop loop) {
+    ReadBarrier(Group group, Loop loop, RoundWaits rounds) {
+        this.rounds = rounds;
         this.group = group;
         this.loop = loop;
     }
@@ -77,7 +64,7 @@ abstract class ReadBarrier {
      * @param mostNanos a bound on the whole wait
      */
     final void await(long waitNanos, long mostNanos) {
-        listener.barrier = this;
+        closed = false;
         long timeoutNanos = Math.min(TIMEOUT_MILLIS * 1_000_000, mostNanos);
         mayWait = waitNanos > 0;
         deadline = mayWait
@@ -96,7 +83,7 @@ abstract class ReadBarrier {
     private void askLeader() {
         if (isWanted()) {
             confirming = group.confirmRead();
-            confirming.whenCompleteAsync(listener::onLeader, loop);
+            listenTo(confirming, this::onLeader);
         } else {
             end(null);
         }
@@ -112,7 +99,7 @@ abstract class ReadBarrier {
 
     private void askQuorum() {
         quorumTimer.cancel();
-        group.readByQuorum().whenCompleteAsync(listener::onQuorum, loop);
+        listenTo(group.readByQuorum(), this::onQuorum);
     }
 
     private void onQuorum(@Nullable QuorumRead read) {
@@ -139,6 +126,16 @@ abstract class ReadBarrier {
         }
     }
 
+    /** The listener gets null if the round fails. */
+    private <T> void listenTo(CompletableFuture<T> round, Consumer<@Nullable T> listener) {
+        BiConsumer<T, @Nullable Throwable> unlessClosed = (result, failure) -> {
+            if (!closed) {
+                listener.accept(failure == null ? result : null);
+            }
+        };
+        waits.add(rounds.await(round, () -> round.whenCompleteAsync(unlessClosed, loop)));
+    }
+
     private long nextRetryNanos() {
         retryNanos = Math.min(2 * retryNanos, LONGEST_RETRY_NANOS);
         return retryNanos;
@@ -161,7 +158,8 @@ abstract class ReadBarrier {
     }
 
     private void close() {
-        listener.barrier = null;
+        closed = true;
+        waits.forEach(Cancellable::cancel);
         leaderTimer.cancel();
         quorumTimer.cancel();
         deadline.cancel();

@@ -85,6 +85,7 @@ class UnconfirmedReadsTest {
         assertThat(queries.stream().filter(query -> !query.refersTo(null)).count())
                 .isZero();
         assertThat(stalledRound).isNotDone();
+        assertThat(stalledRound.getNumberOfDependents()).isOne();
     }
 
     @Test
