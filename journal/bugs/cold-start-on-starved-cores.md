@@ -22,4 +22,6 @@ That fits the 40 s of the earlier runs, though the longest wait here was 30 s.
 **Fix.** It also asks every server that may lead the metadata for its copy, and they answer on their network's loops. A leader's copy has each change before that is acknowledged, so if all of them answer, nothing is missed.
 If one does not, the 503 stays. A server that has been unable to check keys for 3 s now fails `/readyz`.
 
+In the same restart afterwards, no search got that 503. The longest write took 34 s, of which 3 s come before its deadline begins. Writes were first saved after 40 to 50 s, and after 30 to 40 s before: each is one run on a busy machine, and the slow start itself is not fixed.
+
 **Tests.** `StalledMetadataFollowerTest.shouldGoOnTakingKeysWhileEveryServerIsBusyStarting` fails without the fix. That class's other cases show that no revocation is hidden. `RevocationTest` has the case of `/readyz`.

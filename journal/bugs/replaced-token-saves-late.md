@@ -11,6 +11,9 @@ Retrying the fence in the background would not do: the old writes are ahead of i
 
 Pushes pass no fence. They are [judged as they are logged](queued-push-outlives-key.md).
 
+A later run of the script failed again. Four removals had recorded their intents before the fence, got a 503, and were finished after the replacement. An intent cannot be taken back, so the replacement now finishes all that are open before it succeeds.
+`IntentOfReplacedTokenTest` fails without that. A server of 0.3.0 cannot list its intents, so this holds once all servers are upgraded.
+
 **Test.** `ReplacedTokenTest`. One case of `RecoveryTokenTest` expected success while the directory had no majority, and now expects the 503.
 
 **Cost.** While a partition of the directory is down, `replace-token` ends with an error although the new token works.

@@ -199,7 +199,7 @@ public final class MetadataAdmin implements Admin {
                 .thenCompose(saved ->
                         new Announcer(host, metadata, watch).announce(saved).thenApply(_ -> saved))
                 .thenCompose(saved -> CompletableFuture.allOf(
-                                directory.fenceAll(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS)),
+                                directory.fenceAndFinish(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS)),
                                 notices.settleLogs(saved, new RetryDeadline(host, TOKEN_FENCE_NANOS)))
                         .exceptionally(failure -> {
                             throw new Refusal(

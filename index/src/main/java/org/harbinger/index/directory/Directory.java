@@ -63,6 +63,7 @@ public final class Directory implements Registry {
     private final MetadataCache metadata;
     private final ShardCalls shards;
     private final DirectoryCalls partitions;
+    private final Handover handover;
     private final Resolver resolver;
     private final SensorWriter sensors;
     private final ModelWriter models;
@@ -89,7 +90,7 @@ public final class Directory implements Registry {
         this.metadata = metadata;
         this.shards = shards;
         this.partitions = new DirectoryCalls(rpc, replicas, metadata, host.background());
-        Handover handover = new Handover(partitions, shards, metadata, clock);
+        this.handover = new Handover(partitions, shards, metadata, clock);
         this.resolver = new Resolver(partitions, shards, handover);
         this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
         this.recount = new ShareRecount(host, versions, metadata, partitions, resolver);
@@ -401,6 +402,28 @@ public final class Directory implements Registry {
     /** Turns away every write that goes by older metadata. Its writer tries again by a newer one. */
     public CompletableFuture<Void> fenceAll(long metadataVersion, RetryDeadline deadline) {
         return Futures.discard(fenceGateway("", metadataVersion, deadline));
+    }
+
+    /** The same, and then finishes the writes that had got past, since their intents cannot be taken back. */
+    public CompletableFuture<Void> fenceAndFinish(long metadataVersion, RetryDeadline deadline) {
+        List<Integer> all = IntStream.range(
+                        0, metadata.topology().directoryGroups().size())
+                .boxed()
+                .toList();
+        return fenceAll(metadataVersion, deadline)
+                .thenCompose(_ -> Futures.discard(Futures.each(all, partition -> finishIntents(partition, deadline))));
+    }
+
+    private CompletableFuture<Integer> finishIntents(int partition, RetryDeadline deadline) {
+        return deadline.retry(() -> partitions
+                .unfinished(partition, MAX_BATCH)
+                .thenCompose(rows -> (rows.isEmpty() ? Futures.done() : handover.finish(rows, deadline))
+                        .thenApply(_ -> {
+                            if (rows.size() == MAX_BATCH) {
+                                throw RetryDeadline.notYet("many registrations are under way");
+                            }
+                            return rows.size();
+                        })));
     }
 
     /** The same for the metadata of a forced recovery. No change from before that is finished any more,

@@ -73,6 +73,17 @@ final class DirectoryCalls {
                 DirectoryRead.newBuilder().setFromRow(fromRow).setLimit(limit).build());
     }
 
+    /** Up to {@code limit} rows of a partition that have an intent. Tries once. */
+    CompletableFuture<List<Row>> unfinished(int partition, int limit) {
+        return read(
+                        partition,
+                        DirectoryRead.newBuilder()
+                                .setUnfinished(true)
+                                .setLimit(limit)
+                                .build())
+                .thenApply(rows -> rows.stream().filter(Row::hasIntent).toList()); // 0.3.0 sends any rows.
+    }
+
     /** Commits {@code step} for each row, and says for which it took effect. */
     CompletableFuture<List<Boolean>> commit(DirectoryCommand.Step step, List<Row> rows, RetryDeadline deadline) {
         return commit(DirectoryCommand.newBuilder().setStep(step).build(), rows, deadline);

@@ -167,6 +167,11 @@ public final class DirectoryMachine implements StateMachine {
     }
 
     Rows read(DirectoryRead read) {
+        if (read.getUnfinished()) {
+            return Rows.newBuilder()
+                    .addAllRows(unfinished().stream().limit(read.getLimit()).toList())
+                    .build();
+        }
         Rows.Builder rows = Rows.newBuilder();
         read.getIdsList().forEach(id -> rows.addRows(rowOf(id)));
         DirectoryTable.View all = table.view();
