@@ -20,3 +20,12 @@ All five seeds pass, and so do 10700024, 10003587, 10003673 and 10003543, which 
 ## The operator gave up losses too readily
 
 It ran `restore --abandon` for any unnamed loss without a backup's mark. It now does so only if it has itself forced the metadata since the backup, so a mark that is lost in any other way fails the seed.
+
+## A watch that showed reading 7 after a search had shown 8
+
+Seed 29880157 no longer meets that moment, so it was run on 0.3.0 with the simulation's nanoseconds printed. The watch was opened at 731.043236 s, and the search's answer reached its client at 731.043805 s, which is 0.57 ms later.
+So the two overlapped, and the watch owed that reading only within 2 s. It sent it after 318 ms. The check was wrong: it took one millisecond for one moment.
+
+A first trace printed the times from inside the checker, and they were 20 s off. The checker runs behind the simulation, on a thread of its own.
+
+The check now compares nanoseconds there. A search that ends 1 ns before the watch opens still binds it, as `WatchCheckTest` shows. With only that change, the seed passes on 0.3.0.

@@ -75,10 +75,12 @@ final class Watchers {
         Query query = queries.get(number % queries.size());
         Clock clock = replay.client().clock();
         long openedMillis = clock.wallMillis();
+        long openedNanos = clock.monotonicNanos();
         open.add(replay.client()
                 .watch(
                         query,
                         event -> replay.judge()
-                                .watched(new WatchRecord(number, query, openedMillis, event, clock.wallMillis()))));
+                                .watched(new WatchRecord(
+                                        number, query, openedMillis, openedNanos, event, clock.wallMillis()))));
     }
 }

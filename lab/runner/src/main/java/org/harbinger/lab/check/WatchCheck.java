@@ -37,8 +37,8 @@ final class WatchCheck {
     private record Said(Label label, boolean hasReading, long receivedMillis) {}
 
     /** A reading that a search, sent at {@code askedMillis}, was the first to show. No watch had it before {@code earliestMillis}. */
-    private record Shown(long seq, long askedMillis, long earliestMillis) {
-        static final Shown NOTHING = new Shown(0, 0, 0);
+    private record Shown(long seq, long askedMillis, long earliestMillis, long receivedNanos) {
+        static final Shown NOTHING = new Shown(0, 0, 0, Long.MIN_VALUE);
     }
 
     /** What one watch has said so far. */
@@ -83,7 +83,9 @@ final class WatchCheck {
             if (rows.seq(row) > last.seq() && sensors[row] >= 0) {
                 long earliestMillis =
                         Math.max(last.askedMillis(), monotonic.contactMillis(sensors[row], rows.seq(row)));
-                seqs.put(page.receivedMillis(), new Shown(rows.seq(row), page.sentMillis(), earliestMillis));
+                seqs.put(
+                        page.receivedMillis(),
+                        new Shown(rows.seq(row), page.sentMillis(), earliestMillis, page.receivedNanos()));
                 seqs.headMap(seqs.floorKey(page.receivedMillis() - LAG_MILLIS - SILENCE_MILLIS))
                         .clear();
             }
@@ -169,7 +171,7 @@ final class WatchCheck {
     private @Nullable String staleness(int sensor, Said said, View view, WatchRecord record) {
         long highestSeq = view.highestSeqs.getOrDefault(sensor, 0L);
         TreeMap<Long, Shown> seqs = shownSeqs.get(sensor);
-        Map.Entry<Long, Shown> due = seqs == null ? null : seqs.floorEntry(sinceMillis(record));
+        Map.Entry<Long, Shown> due = seqs == null ? null : due(seqs, record);
         if (due != null
                 && highestSeq < due.getValue().seq()
                 && !mayLackReading(sensor, said, due.getValue(), view, record)) {
@@ -180,6 +182,16 @@ final class WatchCheck {
                 && said.receivedMillis() < agedMillis
                 && labels.hasOnlyOldEvidence(record.query(), sensor, agedMillis, record.receivedMillis());
         return outlived ? "is still " + said.label() + ", with no evidence within max_age_s" : null;
+    }
+
+    /** The last reading that the event must have. A search that ended just after the watch was opened is not earlier than it. */
+    private Map.@Nullable Entry<Long, Shown> due(TreeMap<Long, Shown> seqs, WatchRecord record) {
+        Map.Entry<Long, Shown> due = seqs.floorEntry(sinceMillis(record));
+        return due != null
+                        && sinceMillis(record) == record.openedMillis()
+                        && due.getValue().receivedNanos() > record.openedNanos()
+                ? seqs.lowerEntry(record.openedMillis())
+                : due;
     }
 
     /**

@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class BurnTest {
@@ -32,6 +34,13 @@ class BurnTest {
     @Test
     void aSeedWithWatchesPasses() {
         assertThat(Burn.run(19_000_000, _ -> {}).failures()).isEmpty();
+    }
+
+    /** Faults at two voters amid mixed releases, and then a lone founder and a returning old cluster too. */
+    @ParameterizedTest
+    @ValueSource(longs = {20_900_001, 30_000_001})
+    void aSeedWithTheNewestKindsOfFaultPasses(long seed) {
+        assertThat(Burn.run(seed, _ -> {}).failures()).isEmpty();
     }
 
     @Test

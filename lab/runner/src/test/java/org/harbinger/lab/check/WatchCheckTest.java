@@ -15,6 +15,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.lab.evidence.FaultLog;
 import org.harbinger.lab.evidence.LoggedContact;
+import org.harbinger.lab.evidence.ReceivedPage;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.evidence.Roster;
 import org.harbinger.lab.evidence.Street;
@@ -22,6 +23,8 @@ import org.harbinger.lab.evidence.WatchRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rejected row shows no reading, so only its time can tell whether a watch has passed on a report, which may be repeated. */
 @Tag("fast")
@@ -67,6 +70,27 @@ class WatchCheckTest {
         assertThat(findingsOnceTheReportIsDue()).singleElement().asString().contains("d0 is still at #0");
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "0, 1", "1, 1"})
+    void ordersAWatchAndASearchOfOneMillisecondExactly(long openedAfterNanos, int findings) {
+        reportArrives(12_000);
+        var search = exchange(ANY_VALUE, 15_000, showing(0, SEQ, TOO_FEW));
+        checker.exchange(search);
+        ReceivedPage page = search.pages().getFirst();
+        long millis = page.receivedMillis();
+        Answer outdated = answer(true, showing(0, SEQ - 1, TOO_FEW));
+
+        for (WatchEvent event : List.of(
+                new WatchEvent.Snapshot(outdated), new WatchEvent.Status(outdated.counts(), List.of(), millis))) {
+            checker.watched(
+                    new WatchRecord(1, WATCHED, millis, page.receivedNanos() + openedAfterNanos, event, millis + 5));
+        }
+
+        assertThat(checker.promises().completeness().examples())
+                .filteredOn(each -> each.contains("d0 is still at #1"))
+                .hasSize(findings);
+    }
+
     private void reportArrives(long timeMillis) {
         checker.contact(new LoggedContact(timeMillis, 0, 0, SEQ, TOO_FEW, true, LoggedContact.Sort.REPORT));
     }
@@ -76,7 +100,7 @@ class WatchCheckTest {
     }
 
     private void watchSends(long timeMillis, WatchEvent event) {
-        checker.watched(new WatchRecord(0, WATCHED, 10_900, event, timeMillis));
+        checker.watched(new WatchRecord(0, WATCHED, 10_900, 0, event, timeMillis));
     }
 
     private List<String> findingsOnceTheReportIsDue() {
