@@ -3,6 +3,7 @@ package org.harbinger.index.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus.ServerStatus;
 import org.harbinger.index.admin.Upgrade;
+import org.harbinger.runtime.AppendFile;
 import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
@@ -69,7 +71,7 @@ class RollingUpgradeTest {
     }
 
     @Test
-    void shouldKeepALoneServersVersionThoughItsFileIsLostAtOnce() {
+    void shouldKeepALoneServersVersionThoughItsFileIsLostAtOnce() throws IOException {
         Site lone = new Site(new Simulation(1, site.sim.nowMillis()));
         Box box = lone.add("s0").start(Map.of());
         lone.await(box.node.createCluster(Founding.withDefaults("hash")));
@@ -79,7 +81,11 @@ class RollingUpgradeTest {
         lone.await(box.node.upgrade().finalizeUpgrade());
 
         box.machine.losePower();
-        box.machine.disk().makeUnreadable("server");
+        try (AppendFile file = box.machine.boot().disk().append("server")) {
+            file.truncate(0);
+            file.write(new byte[1_024]);
+        }
+        box.machine.crash();
         box.start(Map.of());
 
         assertThat(box.node.versions().inUse()).isEqualTo(NEW_VERSION);
