@@ -38,7 +38,9 @@ with Cluster(5) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
 
     def recover():
         time.sleep(4 * CONTROL)
-        return rig.call("POST", "/v1/recoveries", {"lost_servers": [f"s{n}" for n in stopped]}, survivor, old, timeout=120)
+        return rig.call(
+            "POST", "/v1/recoveries", {"lost_servers": [f"s{n}" for n in stopped]}, survivor, old, timeout=120
+        )
 
     def reading():
         return rig.call("GET", "/v1/sensors/dock", server=survivor)[1].get("reading")
@@ -53,7 +55,8 @@ with Cluster(5) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
     before = generation()
     recovery = pool.submit(recover)
     time.sleep(0.5)
-    pool.submit(rig.call, "PUT", "/v1/operator-token", {"token": new}, survivor, old)  # Its reply waits for the stuck shards.
+    # Its reply waits for the stuck shards.
+    pool.submit(rig.call, "PUT", "/v1/operator-token", {"token": new}, survivor, old)
     until(lambda: rig.call("GET", "/v1/settings", server=survivor, headers=old)[0] == 401, "the replacement")
     rig.token, replaced = new, time.time()
     print("Replaced. The old token now gets a", rig.call("GET", "/v1/settings", server=survivor, headers=old)[0])

@@ -33,7 +33,10 @@ public abstract class Call<T, L extends Link> {
 
     /** How often a request may be sent. */
     public enum Repeats {
-        /** To each server once at most. That is a bound already, so leaving one that has failed is free. */
+        /**
+         * To each server once. That is a bound already, so leaving one that has failed is free. Only while it waits for a silent one
+         * does it go back to those that had nothing, each time that the wait has grown fourfold.
+         */
         ONE_ROUND,
         /** In rounds, with a growing pause between them. */
         ROUNDS,
@@ -152,6 +155,9 @@ public abstract class Call<T, L extends Link> {
         if (terms.repeats == Repeats.ROUNDS) {
             tried.clear();
             attempts.forEach(attempt -> tried.add(attempt.link));
+        } else if (due && lateNanos > FIRST_PAUSE_NANOS && pick(tried, nowNanos) == null) {
+            tried.removeAll(lacking);
+            lacking.clear();
         }
         boolean doomed =
                 allDown || lateNanos > OVERDUE_NANOS || attempts.get(0).link.isCold(nowNanos);
