@@ -1,23 +1,36 @@
 package org.harbinger.index.time;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * What follows from one round of other servers' answers. Only a time that matches counts, for or against: a server that is far
- * from every time in question proves none of them. Where no time has a majority the latest stands, by which evidence is oldest.
- * Servers tell only their own time, so a wrong one cannot outlast the clocks that kept it.
+ * from every time in question proves none of them. Where no time has a majority, the one that last had it stands. Failing that, the clocks
+ * with the best {@link Standing} decide, and of theirs the latest, by which evidence is oldest. Only a server's own time is a vote, so a wrong one
+ * cannot outlast the clocks that kept it. See journal/agreed-time.md.
  *
  * <p>A time is given as its <em>lead</em> over this server's monotonic clock, in milliseconds.
+ *
+ * @param others how many other servers there are. One that was not asked counts as silent.
  */
-record Agreement(int asked, List<Answer> answers) {
+record Agreement(int others, List<Answer> answers) {
     /** Slewing soon takes up a smaller difference. */
     static final long APART_MILLIS = 2_000;
 
     /** See time.proto. */
-    record Answer(long own, long wall, boolean inDoubt, boolean mayBeBehind, long lostTracks, boolean confirmed) {
+    record Answer(
+            long own,
+            long wall,
+            boolean inDoubt,
+            boolean mayBeBehind,
+            long lostTracks,
+            OptionalLong confirmed,
+            Standing standing,
+            boolean undecided) {
         boolean keeps(long lead) {
             return !mayBeBehind && isNear(own, lead);
         }
@@ -28,8 +41,11 @@ record Agreement(int asked, List<Answer> answers) {
         }
     }
 
-    /** {@code confirmed} if most servers keep it, or did when they last answered. */
+    /** {@code confirmed} if most servers keep it, or did when they last answered. A server that is alone may be about to join others, and confirms nothing. */
     record Choice(long lead, boolean confirmed) {}
+
+    /** One server's own time. */
+    record Vote(long lead, Standing standing) {}
 
     static boolean isNear(long oneMillis, long otherMillis) {
         return Math.abs(oneMillis - otherMillis) < APART_MILLIS;
@@ -38,7 +54,7 @@ record Agreement(int asked, List<Answer> answers) {
     /** Without those who are in doubt, whose time is a guess that they may be about to drop. */
     Agreement ofTheSure() {
         return new Agreement(
-                asked, answers.stream().filter(answer -> !answer.inDoubt).toList());
+                others, answers.stream().filter(answer -> !answer.inDoubt).toList());
     }
 
     /** Whether any can say how much time has passed since this server had counted {@code lostTracks}. */
@@ -67,57 +83,106 @@ record Agreement(int asked, List<Answer> answers) {
     }
 
     /** Whether a time has no majority, and another server kept a later one, which may have been the true one. */
-    boolean disputes(Choice time) {
-        return !time.confirmed && count(answer -> !answer.mayBeBehind && answer.own - time.lead >= APART_MILLIS) > 0;
+    boolean disputes(Vote own, Choice time) {
+        return !time.confirmed && contenders(own).stream().anyMatch(vote -> vote.lead - time.lead >= APART_MILLIS);
     }
 
     boolean anyDiffersFrom(long lead) {
         return count(answer -> !isNear(answer.own, lead)) > 0;
     }
 
-    /** Whether every server that answered keeps this time. */
-    boolean allKeep(long lead) {
-        return answers.stream().allMatch(answer -> answer.keeps(lead));
+    /** Whether a server that answered knows this time to have had a majority. */
+    boolean confirms(long lead) {
+        return confirmedLeads().anyMatch(confirmed -> isNear(confirmed, lead));
     }
 
     /**
      * The time to go by. One that a majority has confirmed stands while those who said nothing could still give it a majority.
-     * That holds whether it was confirmed to this server or to another, since a server that has just started remembers nothing.
+     * That holds whether it was confirmed to this server or to another, since a server that has just started remembers no time.
      */
-    Choice choose(long own, Choice before) {
-        List<Long> leads = Stream.concat(
-                        Stream.of(own),
-                        answers.stream().filter(answer -> !answer.mayBeBehind).map(Answer::own))
-                .sorted(Comparator.reverseOrder())
-                .toList();
-        if (isMost(near(own, leads))) {
-            return new Choice(own, true);
-        }
-        for (long lead : leads) {
-            if (isMost(near(lead, leads))) {
-                return new Choice(lead, true);
-            }
-        }
-        long silent = asked + 1L - leads.size();
-        Stream<Choice> theirs = answers.stream()
-                .filter(answer -> !answer.mayBeBehind)
-                .map(answer -> new Choice(answer.own, answer.confirmed))
-                .sorted(Comparator.comparingLong(Choice::lead).reversed());
-        return Stream.concat(Stream.of(before), theirs)
-                .filter(time -> time.confirmed && isMost(near(time.lead, leads) + silent))
+    Choice choose(Vote own, Choice before) {
+        List<Long> leads = leads(own);
+        return Stream.concat(Stream.of(own.lead), leads.stream())
+                .filter(lead -> isMost(near(lead, leads)))
                 .findFirst()
-                .orElse(new Choice(latestLasting(own), false));
+                .or(() -> Stream.concat(before.confirmed ? Stream.of(before.lead) : Stream.empty(), confirmedLeads())
+                        .filter(lead -> mayHaveMajority(lead, leads))
+                        .findFirst())
+                .map(lead -> new Choice(lead, others > 0))
+                .orElseGet(() -> new Choice(hearsOnlyOutvoted(own) ? before.lead : latestLasting(own), false));
+    }
+
+    /** Whether every time that it hears is known to be wrong, and the silent servers are enough to keep the true one. */
+    boolean hearsOnlyOutvoted(Vote own) {
+        return contenders(own).isEmpty();
+    }
+
+    /** Whether a time without a majority would be a guess that silent servers could overturn, and that nobody has acted on yet. */
+    boolean isWorthWaiting(Vote own) {
+        List<Long> leads = leads(own);
+        List<Vote> lasting = lasting(own).toList();
+        long latest = latestLasting(own);
+        boolean contested = lasting.stream().anyMatch(vote -> !isNear(vote.lead, latest));
+        boolean allMayBeWrong =
+                isMost(silent(leads)) && lasting.stream().noneMatch(vote -> vote.standing == Standing.UPHELD);
+        return (contested || allMayBeWrong)
+                && mayHaveMajority(latest, leads)
+                && answers.stream().allMatch(Answer::undecided);
+    }
+
+    private long latestLasting(Vote own) {
+        return lasting(own).mapToLong(Vote::lead).max().orElse(own.lead);
     }
 
     /**
-     * The latest time that is not about to be dropped. A server whose wall clock shows our time {@linkplain #confirmsWall takes that}
+     * The contenders that are not about to be dropped. A server whose wall clock shows our time {@linkplain #confirmsWall takes that}
      * when it hears us, and we would be left alone with its old one. See journal/bugs/restart-revives-wrong-time.md.
      */
-    private long latestLasting(long own) {
+    private Stream<Vote> lasting(Vote own) {
+        return contenders(own).stream()
+                .filter(vote -> count(answer -> answer.own == vote.lead && answer.wasSetTo(own.lead)) == 0);
+    }
+
+    /** Of the times that may have a majority, those with the best standing. If none may, the wrong clocks are no minority, and all contend. */
+    private List<Vote> contenders(Vote own) {
+        List<Long> leads = leads(own);
+        List<Vote> possible =
+                votes(own).filter(vote -> mayHaveMajority(vote.lead, leads)).toList();
+        if (possible.isEmpty()) {
+            return votes(own).toList();
+        }
+        Standing best = Collections.max(possible, Comparator.comparing(Vote::standing)).standing;
+        return best == Standing.OUTVOTED && isMost(silent(leads))
+                ? List.of()
+                : possible.stream().filter(vote -> vote.standing == best).toList();
+    }
+
+    private Stream<Vote> votes(Vote own) {
+        return Stream.concat(
+                Stream.of(own),
+                answers.stream()
+                        .filter(answer -> !answer.mayBeBehind)
+                        .map(answer -> new Vote(answer.own, answer.standing)));
+    }
+
+    /** Latest first. */
+    private List<Long> leads(Vote own) {
+        return votes(own).map(Vote::lead).sorted(Comparator.reverseOrder()).toList();
+    }
+
+    /** Latest first. */
+    private Stream<Long> confirmedLeads() {
         return answers.stream()
-                .filter(answer -> !answer.mayBeBehind && !answer.wasSetTo(own))
-                .mapToLong(Answer::own)
-                .reduce(own, Math::max);
+                .flatMap(answer -> answer.confirmed.stream().boxed())
+                .sorted(Comparator.reverseOrder());
+    }
+
+    private boolean mayHaveMajority(long lead, List<Long> leads) {
+        return isMost(near(lead, leads) + silent(leads));
+    }
+
+    private long silent(List<Long> leads) {
+        return others + 1L - leads.size();
     }
 
     private static long near(long lead, List<Long> leads) {
@@ -128,8 +193,8 @@ record Agreement(int asked, List<Answer> answers) {
         return answers.stream().filter(which).count();
     }
 
-    /** Of those asked, and this one. */
+    /** Of all servers. */
     private boolean isMost(long servers) {
-        return 2 * servers > asked + 1;
+        return 2 * servers > others + 1;
     }
 }

@@ -31,18 +31,20 @@ final class CarriedTime {
     private long lastLeadMillis = Long.MIN_VALUE;
 
     private boolean foundStepBack;
+    private boolean unbroken;
 
     /** Moves {@code own} ahead to the earliest that the last process's time can have reached. Blocks. */
     CarriedTime(Host host, SteadyClock own) {
         this.host = host;
         UptimeStamp.read(host.disk(), FILE)
                 .ifPresent(last -> host.uptime()
-                        .ifPresent(now -> last.millisBefore(now)
-                                .ifPresent(passed -> catchUp(own, last.wallMillis() + passed - passed / DRIFT_PARTS))));
+                        .ifPresent(now ->
+                                last.millisBefore(now).ifPresent(passed -> catchUp(own, last.wallMillis(), passed))));
     }
 
-    private void catchUp(SteadyClock own, long reachedMillis) {
-        long behindMillis = reachedMillis - own.wallMillis();
+    private void catchUp(SteadyClock own, long lastMillis, long passedMillis) {
+        unbroken = Agreement.isNear(lastMillis + passedMillis, own.wallMillis());
+        long behindMillis = lastMillis + passedMillis - passedMillis / DRIFT_PARTS - own.wallMillis();
         // Even small steps are made up, since they add up over restarts.
         own.advance(Math.max(0, behindMillis));
         if (behindMillis >= Agreement.APART_MILLIS) {
@@ -54,6 +56,11 @@ final class CarriedTime {
     /** Whether the wall clock was behind the last process's time at the start. */
     boolean foundStepBack() {
         return foundStepBack;
+    }
+
+    /** Whether the wall clock showed the last process's time, and the uptime since, at the start. */
+    boolean isUnbroken() {
+        return unbroken;
     }
 
     /** Saves the time if that is due. Call it often, with the time's lead over the monotonic clock. */

@@ -8,6 +8,7 @@ import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.time.Agreement.Choice;
+import org.harbinger.index.time.Agreement.Vote;
 import org.harbinger.index.time.wire.Times;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Host;
@@ -36,12 +37,16 @@ public final class ServerClock implements Clock {
     /** Two looks and a little, and less than a server takes to restart. */
     private static final long BORROW_MILLIS = 500;
 
+    /** How long servers that have started together wait for those that could settle the time, before they guess. */
+    private static final long MAJORITY_WAIT_MILLIS = 60_000;
+
     /**
+     * @param own its own time when that was last judged
      * @param sleptMillis the part of the suspends' length that is no longer in doubt
      * @param wallLeadMillis the wall clock's, before the rest
      * @param mayBeBehind see time.proto
      */
-    private record Judged(Choice time, long sleptMillis, long wallLeadMillis, boolean mayBeBehind) {}
+    private record Judged(Choice time, Vote own, long sleptMillis, long wallLeadMillis, boolean mayBeBehind) {}
 
     /** The time that most servers keep has gone back since this moment. The second figure is the moment by the new time. */
     public record StepBack(long sinceNanos, long sinceMillis) {}
@@ -51,6 +56,7 @@ public final class ServerClock implements Clock {
     private final Witnesses witnesses;
     private final SteadyClock steady;
     private final CarriedTime carried;
+    private final SavedStanding savedStanding;
     private final SuspendWatch suspends;
     private volatile Judged judged;
     private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
@@ -58,6 +64,9 @@ public final class ServerClock implements Clock {
     private volatile OptionalLong lostMuchNanos = OptionalLong.empty();
     private volatile ClockError error = ClockError.getDefaultInstance();
     private volatile boolean compared;
+    /** The servers that it has heard cannot say which time is true. */
+    private volatile boolean waiting;
+
     private volatile boolean firstAnswerAgreed;
     private volatile boolean leadsAlone;
     private volatile boolean disputed;
@@ -75,6 +84,7 @@ public final class ServerClock implements Clock {
     private boolean goesByOthers;
     private long agreedLeadMillis = Long.MIN_VALUE;
     private long agreedAtMillis;
+    private long waitEndsMillis = Long.MAX_VALUE;
 
     public ServerClock(Host host, Rpc rpc) {
         this.system = host.clock();
@@ -83,7 +93,9 @@ public final class ServerClock implements Clock {
         this.steady = new SteadyClock(system);
         this.carried = new CarriedTime(host, steady);
         this.suspends = new SuspendWatch(system::monotonicNanos, system::wallMillis);
-        this.judged = new Judged(new Choice(leadOf(steady), false), 0, leadOf(system), false);
+        this.savedStanding = new SavedStanding(host);
+        Vote own = new Vote(leadOf(steady), savedStanding.atStart(carried.isUnbroken()));
+        this.judged = new Judged(new Choice(own.lead(), false), own, 0, leadOf(system), false);
         rpc.register(Service.CIVIL_TIME.number(), (_, _) -> CompletableFuture.completedFuture(times().toByteString()));
         // A replica may catch up and answer well before the first of the regular looks.
         loop.execute(this::look);
@@ -115,11 +127,11 @@ public final class ServerClock implements Clock {
 
     /** Whether nothing may be dated yet. */
     public boolean isInDoubt() {
-        return doubtedMillis(judged) > 0;
+        return waiting || doubtedMillis(judged) > 0;
     }
 
     /**
-     * A server that has just started gives none until another has agreed with its time, or all have had their say. Nor does one that
+     * A server that has just started gives none until another has confirmed its time, or all have had their say. Nor does one that
      * has taken its time from a server which has since fallen silent, and may be back with a better clock.
      */
     @Override
@@ -131,9 +143,9 @@ public final class ServerClock implements Clock {
                 && (borrowed.isEmpty() || monotonicMillis() < borrowed.getAsLong());
     }
 
-    /** Whether the servers that it hears keep different times, of which none has a majority. */
+    /** Whether it has yet to hear the other servers, or they keep different times, of which none has a majority. */
     public boolean isDisputed() {
-        return disputed;
+        return disputed || !(compared || firstAnswerAgreed);
     }
 
     /** The last one that this process has seen. */
@@ -183,17 +195,41 @@ public final class ServerClock implements Clock {
     private Times times() {
         Judged known = judged;
         long doubtedMillis = doubtedMillis(known);
-        return Times.newBuilder()
+        Standing standing = voteOf(known, leadOf(steady), doubtedMillis > 0).standing();
+        Times.Builder times = Times.newBuilder()
                 .setOwnMs(steady.wallMillis() + doubtedMillis)
                 .setWallMs(system.wallMillis())
                 .setLostTracks(lostTracks)
                 .setInDoubt(doubtedMillis > 0)
-                .setConfirmed(doubtedMillis == 0
-                        && known.time.confirmed()
-                        && Agreement.isNear(leadOf(steady), known.time.lead()))
+                .setOutvoted(standing == Standing.OUTVOTED)
+                .setUpheld(standing == Standing.UPHELD)
+                .setUndecided(!compared)
                 .setMayBeBehind(
-                        hasJustLostTrack() || mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis))
-                .build();
+                        hasJustLostTrack() || mayBeBehind(known, leadOf(system) - known.wallLeadMillis, doubtedMillis));
+        if (doubtedMillis == 0 && known.time.confirmed()) {
+            if (Agreement.isNear(leadOf(steady), known.time.lead())) {
+                times.setConfirmed(true);
+            } else if (!hasJustLostTrack()) {
+                times.setAdoptedMs(monotonicMillis() + known.time.lead());
+            }
+        }
+        return times.build();
+    }
+
+    /** A time that has stepped since it was upheld is a new one, and one whose wall clock has leapt may lack a suspend. */
+    private static Vote voteOf(Judged known, long ownLeadMillis, boolean leapt) {
+        Standing standing = known.own.standing();
+        boolean lapsed = standing == Standing.UPHELD && (leapt || !Agreement.isNear(ownLeadMillis, known.own.lead()));
+        return new Vote(ownLeadMillis, lapsed ? Standing.UNKNOWN : standing);
+    }
+
+    private static Standing standingAfter(Vote own, Choice time, Agreement others) {
+        boolean ownStands = Agreement.isNear(own.lead(), time.lead());
+        if (time.confirmed()) {
+            return ownStands ? Standing.UPHELD : Standing.OUTVOTED;
+        }
+        boolean cleared = own.standing() == Standing.OUTVOTED && ownStands && !others.hearsOnlyOutvoted(own);
+        return cleared ? Standing.UNKNOWN : own.standing();
     }
 
     /** A step back adds to what is doubted, and not to the gain. */
@@ -207,6 +243,7 @@ public final class ServerClock implements Clock {
         long sleptMillis = suspends.sleptMillis();
         Judged known = judged;
         boolean inDoubt = doubtedMillis(known) > 0;
+        savedStanding.note(voteOf(known, ownLeadMillis, inDoubt).standing());
         carried.note(ownLeadMillis);
         if (!inDoubt) {
             followDrift(known, ownLeadMillis, wallLeadMillis, sleptMillis);
@@ -226,7 +263,11 @@ public final class ServerClock implements Clock {
                 ? new Choice(ownLeadMillis, known.time.confirmed())
                 : known.time;
         judged = new Judged(
-                time, known.sleptMillis, wallLeadMillis - (sleptMillis - known.sleptMillis), known.mayBeBehind);
+                time,
+                known.own,
+                known.sleptMillis,
+                wallLeadMillis - (sleptMillis - known.sleptMillis),
+                known.mayBeBehind);
     }
 
     private void ask(long sleptMillis) {
@@ -235,7 +276,7 @@ public final class ServerClock implements Clock {
         askedMillis = monotonicMillis();
         sleptWhenAskedMillis = sleptMillis;
         var _ = witnesses
-                .ask(leadOf(steady), judged.time.confirmed() && !unanswered, everAnswered ? _ -> {} : this::noteFirst)
+                .ask(leadOf(steady), leadOf(system), judged.time, !unanswered, everAnswered ? _ -> {} : this::noteFirst)
                 .thenAcceptAsync(
                         all -> {
                             if (thisRound == round) {
@@ -253,7 +294,7 @@ public final class ServerClock implements Clock {
     private void noteFirst(Agreement one) {
         loop.execute(() -> {
             if (!everAnswered) {
-                firstAnswerAgreed = one.allKeep(leadOf(steady));
+                firstAnswerAgreed = one.confirms(leadOf(steady));
             }
             everAnswered = true;
         });
@@ -263,10 +304,11 @@ public final class ServerClock implements Clock {
     private boolean judge(Agreement heard, int ofRound) {
         long wall = leadOf(system);
         long sleptMillis = suspends.sleptMillis();
-        boolean nobody = heard.asked() > 0 && heard.answers().isEmpty();
+        boolean nobody = heard.others() > 0 && heard.answers().isEmpty();
         if (ofRound != round || sleptMillis != sleptWhenAskedMillis || (nobody && !leadsAlone)) {
             return false;
         }
+        boolean mustDecide = leadsAlone;
         leadsAlone = false;
         Judged known = judged;
         long doubtedMillis = doubtedMillis(known);
@@ -277,7 +319,7 @@ public final class ServerClock implements Clock {
         }
         // A clock that was put right looks like one that was set back, and a lone server has nobody to ask which it
         // was.
-        boolean setBackAlone = !compared && carried.foundStepBack() && heard.asked() == 0;
+        boolean setBackAlone = !compared && carried.foundStepBack() && heard.others() == 0;
         boolean takesWall =
                 setBackAlone || (!Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall));
         if (takesWall) {
@@ -286,14 +328,16 @@ public final class ServerClock implements Clock {
         long own = leadOf(steady);
         // A small step leaves the time that was agreed as good as it was.
         boolean leapt = doubtedMillis > 0 && !Agreement.isNear(gainMillis, 0);
-        Choice time = others.choose(own, leapt ? new Choice(own, false) : known.time);
+        Vote vote = voteOf(known, own, leapt);
+        Choice time = others.choose(vote, leapt ? new Choice(own, false) : known.time);
+        boolean waits = !mustDecide && !time.confirmed() && mustWait(others, vote, leapt);
+        waiting |= waits;
         boolean ownStands = Agreement.isNear(own, time.lead());
         boolean mayBeBehind = !ownStands && !takesWall && mayBeBehind(known, gainMillis, doubtedMillis);
         boolean steppedBack = doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS;
-        if (setBackAlone || others.disputes(time) || (steppedBack && !others.hasWitness(lostTracks))) {
-            if (setBackAlone
-                    || others.disputes(time)
-                    || Math.max(doubtedMillis, -gainMillis) > EvidenceAge.SKEW_MILLIS) {
+        boolean overruled = others.disputes(vote, time);
+        if (setBackAlone || overruled || (steppedBack && !others.hasWitness(lostTracks))) {
+            if (setBackAlone || overruled || Math.max(doubtedMillis, -gainMillis) > EvidenceAge.SKEW_MILLIS) {
                 lostMuchNanos = OptionalLong.of(system.monotonicNanos());
             }
             lostTrackNanos = OptionalLong.of(system.monotonicNanos());
@@ -301,9 +345,10 @@ public final class ServerClock implements Clock {
         } else {
             lostTracks = Math.max(lostTracks, heard.mostLostTracks());
         }
+        Vote after = new Vote(own, standingAfter(vote, time, others));
         judged = doubtedMillis > 0
-                ? new Judged(time, sleptMillis, wall, mayBeBehind)
-                : new Judged(time, known.sleptMillis, known.wallLeadMillis, mayBeBehind);
+                ? new Judged(time, after, sleptMillis, wall, mayBeBehind)
+                : new Judged(time, after, known.sleptMillis, known.wallLeadMillis, mayBeBehind);
         if (!ownStands && !goesByOthers) {
             LOG.warn(
                     "This server's clock is {} s {} other servers', so it goes by theirs. Check NTP on each.",
@@ -316,10 +361,28 @@ public final class ServerClock implements Clock {
         // Only a pair can afford to ask so often.
         boolean borrowed = goesByOthers && !time.confirmed() && heard.answers().size() == 1;
         borrowedUntilMillis = borrowed ? OptionalLong.of(monotonicMillis() + BORROW_MILLIS) : OptionalLong.empty();
-        if (time.confirmed()) {
+        if (time.confirmed() || heard.others() == 0) {
             noteAgreed(time.lead());
         }
-        return true;
+        waiting = waits;
+        return !waits;
+    }
+
+    /** For a time without a majority. A server that had a time keeps it, unless its clock has leapt. */
+    private boolean mustWait(Agreement others, Vote own, boolean leapt) {
+        if (others.hearsOnlyOutvoted(own)) {
+            boolean hasNoTime = !compared || leapt;
+            if (hasNoTime && !waiting) {
+                LOG.warn("This server's clock was wrong, and it hears none that was right. It gives no ages, reads no"
+                        + " sensors and holds pushes until another server returns, or the lost ones are removed.");
+            }
+            return hasNoTime || waiting;
+        }
+        if (compared || !others.isWorthWaiting(own)) {
+            return false;
+        }
+        waitEndsMillis = Math.min(waitEndsMillis, monotonicMillis() + MAJORITY_WAIT_MILLIS);
+        return monotonicMillis() < waitEndsMillis;
     }
 
     private void noteAgreed(long leadMillis) {

@@ -41,10 +41,14 @@ public record UptimeStamp(Uptime uptime, long wallMillis) {
 
     /** Replaces the file atomically. It blocks while it writes, and only one call for a file may be under way. */
     public CompletableFuture<Void> write(Disk disk, String file) {
+        return replace(disk, file, encode());
+    }
+
+    static CompletableFuture<Void> replace(Disk disk, String file, byte[] bytes) {
         String draftName = file + ".draft";
         try (AppendFile draft = disk.append(draftName)) {
             draft.truncate(0);
-            draft.write(encode());
+            draft.write(bytes);
             return draft.sync().thenCompose(_ -> disk.rename(draftName, file));
         } catch (IOException failure) {
             return CompletableFuture.failedFuture(failure);

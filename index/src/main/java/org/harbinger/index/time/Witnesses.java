@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -19,12 +20,15 @@ import org.harbinger.runtime.Loop;
 
 /**
  * Asks a few other servers for the time. It keeps to the same few for a minute while they agree, and so to a few connections. A few can
- * all be wrong alike, so if any of them differs from this server, every server is asked. For one loop.
+ * all be wrong alike, so they can only pass on a majority's word. If there is none, or any of them differs from this server, every server is asked. For one loop.
  */
 final class Witnesses {
     private static final Duration ASK_TIMEOUT = Duration.ofMillis(500);
     private static final int MOST_ASKED = 4;
     private static final int ROUNDS_A_DRAW = 30;
+
+    /** Until a majority is found, about so many servers ask all in each round. The rest hear of it from them. */
+    private static final int POLLSTERS = 32;
 
     private final Rpc rpc;
     private final Loop loop;
@@ -41,11 +45,20 @@ final class Witnesses {
         this.random = random;
     }
 
-    /** {@code onAnswer} hears of each answer as it comes. Both it and the result run on any thread. */
-    CompletableFuture<Agreement> ask(long ownLeadMillis, boolean sameAgain, Consumer<Agreement> onAnswer) {
+    /**
+     * @param time what this server goes by
+     * @param answered whether any answered in the last round
+     * @param onAnswer hears of each answer as it comes. Both it and the result run on any thread.
+     */
+    CompletableFuture<Agreement> ask(
+            long ownLeadMillis,
+            long wallLeadMillis,
+            Agreement.Choice time,
+            boolean answered,
+            Consumer<Agreement> onAnswer) {
         var book = rpc.addresses().keySet();
         boolean drawDue = book.size() > MOST_ASKED + 1 && --roundsLeft <= 0;
-        if (!sameAgain || drawDue || chosen.size() < MOST_ASKED || !book.containsAll(chosen)) {
+        if (!time.confirmed() || !answered || drawDue || chosen.size() < MOST_ASKED || !book.containsAll(chosen)) {
             List<String> others = others();
             Collections.shuffle(others, random);
             chosen = List.copyOf(others.subList(0, Math.min(MOST_ASKED, others.size())));
@@ -57,7 +70,14 @@ final class Witnesses {
         }
         return few.thenComposeAsync(
                 heard -> {
-                    if (!heard.anyDiffersFrom(ownLeadMillis)) {
+                    // It takes most wall clocks to move the time ahead.
+                    boolean differs = heard.anyDiffersFrom(ownLeadMillis)
+                            || !Agreement.isNear(ownLeadMillis, time.lead())
+                            || wallLeadMillis - ownLeadMillis >= Agreement.APART_MILLIS;
+                    boolean polls = !time.confirmed()
+                            && !heard.confirms(ownLeadMillis)
+                            && random.nextInt(Math.max(POLLSTERS, book.size())) < POLLSTERS;
+                    if (heard.answers().isEmpty() || !(differs || polls)) {
                         return CompletableFuture.completedFuture(heard);
                     }
                     roundsLeft = 0;
@@ -78,15 +98,16 @@ final class Witnesses {
     }
 
     private CompletableFuture<Agreement> ask(List<String> servers, Consumer<Agreement> onAnswer) {
-        int asked = servers.size();
+        var book = rpc.addresses();
+        int others = book.size() - (book.containsKey(rpc.self()) ? 1 : 0);
         return Futures.each(
                         servers,
                         server -> ask(server).thenApply(answer -> {
-                            answer.ifPresent(one -> onAnswer.accept(new Agreement(asked, List.of(one))));
+                            answer.ifPresent(one -> onAnswer.accept(new Agreement(others, List.of(one))));
                             return answer;
                         }))
                 .thenApply(answers -> new Agreement(
-                        asked, answers.stream().flatMap(Optional::stream).toList()));
+                        others, answers.stream().flatMap(Optional::stream).toList()));
     }
 
     /** A reply that has lain here through a pause is of another moment, and is left out. */
@@ -100,13 +121,23 @@ final class Witnesses {
                         return Optional.empty();
                     }
                     offsets.note(server, theirs.getOwnMs(), sentMillis, nowMillis);
-                    return Optional.of(new Agreement.Answer(
-                            theirs.getOwnMs() - nowMillis,
-                            theirs.getWallMs() - nowMillis,
-                            theirs.getInDoubt(),
-                            theirs.getMayBeBehind(),
-                            theirs.getLostTracks(),
-                            theirs.getConfirmed()));
+                    return Optional.of(answerOf(theirs, nowMillis));
                 });
+    }
+
+    private static Agreement.Answer answerOf(Times theirs, long nowMillis) {
+        long own = theirs.getOwnMs() - nowMillis;
+        OptionalLong adopted =
+                theirs.hasAdoptedMs() ? OptionalLong.of(theirs.getAdoptedMs() - nowMillis) : OptionalLong.empty();
+        boolean upheld = theirs.getUpheld() || theirs.getConfirmed();
+        return new Agreement.Answer(
+                own,
+                theirs.getWallMs() - nowMillis,
+                theirs.getInDoubt(),
+                theirs.getMayBeBehind(),
+                theirs.getLostTracks(),
+                theirs.getConfirmed() && !theirs.getMayBeBehind() ? OptionalLong.of(own) : adopted,
+                upheld ? Standing.UPHELD : theirs.getOutvoted() ? Standing.OUTVOTED : Standing.UNKNOWN,
+                theirs.getUndecided());
     }
 }
