@@ -160,9 +160,9 @@ public final class Directory implements Registry {
     @Override
     public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
         return metadata.serve(deadline -> deadline.retry(() -> CompletableFuture.completedFuture(sureMillis()))
-                .thenCompose(nowMillis -> {
+                .thenCompose(_ -> {
                     versions.require(ClusterVersion.PUSHED_READINGS);
-                    return pushes.push(readings, gateway, nowMillis, deadline);
+                    return pushes.push(readings, gateway, clock.middleMillis(), deadline);
                 }));
     }
 

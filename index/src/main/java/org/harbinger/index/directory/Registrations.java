@@ -48,7 +48,7 @@ final class Registrations {
 
     /** The start of a command that places sensors now. */
     static Place.Builder placing(ServerClock clock) {
-        return Place.newBuilder().setAtMs(clock.wallMillis()).setNotesStays(true);
+        return Place.newBuilder().setAtMs(clock.middleMillis()).setNotesStays(true);
     }
 
     static Charges charges(Carried state) {

@@ -32,15 +32,25 @@ final class Offsets {
         byServer.put(server, new Sample(theirMillis - nowMillis, theirMillis - sentMillis, nowMillis));
     }
 
-    synchronized ClockError errorOf(long lead, long nowMillis) {
-        byServer.values().removeIf(sample -> nowMillis - sample.atMillis > KEPT_MILLIS);
-        LongStream others = byServer.values().stream()
-                .filter(sample -> Agreement.isNear(sample.leastLead, lead))
-                .mapToLong(sample -> sample.from(lead));
-        long[] all = LongStream.concat(LongStream.of(0), others).sorted().toArray();
+    ClockError errorOf(long lead, long nowMillis) {
+        long[] all = sortedFrom(lead, nowMillis);
         return ClockError.newBuilder()
                 .setAheadMs((int) Math.max(0, -all[(all.length - 1) / 2]))
                 .setBehindMs((int) Math.max(0, all[all.length / 2]))
                 .build();
+    }
+
+    /** What a time lacks to the middle one, or to the later of two in the middle. */
+    long toMiddleMillis(long lead, long nowMillis) {
+        long[] all = sortedFrom(lead, nowMillis);
+        return all[all.length / 2];
+    }
+
+    private synchronized long[] sortedFrom(long lead, long nowMillis) {
+        byServer.values().removeIf(sample -> nowMillis - sample.atMillis > KEPT_MILLIS);
+        LongStream others = byServer.values().stream()
+                .filter(sample -> Agreement.isNear(sample.leastLead, lead))
+                .mapToLong(sample -> sample.from(lead));
+        return LongStream.concat(LongStream.of(0), others).sorted().toArray();
     }
 }

@@ -63,6 +63,7 @@ public final class ServerClock implements Clock {
     private volatile long lostTracks;
     private volatile OptionalLong lostMuchNanos = OptionalLong.empty();
     private volatile ClockError error = ClockError.getDefaultInstance();
+    private volatile long toMiddleMillis;
     private volatile boolean compared;
     /** The servers that it has heard cannot say which time is true. */
     private volatile boolean waiting;
@@ -170,6 +171,11 @@ public final class ServerClock implements Clock {
     /** The same, leaving out steps of its own wall clock that are no greater than a push's time may be off. */
     public OptionalLong lostMuchNanos() {
         return lostMuchNanos;
+    }
+
+    /** The middle of the servers' times. Use it for dates that other servers' dates must be put in order with. */
+    public long middleMillis() {
+        return wallMillis() + toMiddleMillis;
     }
 
     /** See {@link Offsets}. */
@@ -357,6 +363,7 @@ public final class ServerClock implements Clock {
         }
         goesByOthers = !ownStands;
         error = witnesses.errorOf(ownStands ? own : time.lead());
+        toMiddleMillis = witnesses.toMiddleMillis(ownStands ? own : time.lead());
         disputed = !time.confirmed() && others.anyDiffersFrom(own);
         // Only a pair can afford to ask so often.
         boolean borrowed = goesByOthers && !time.confirmed() && heard.answers().size() == 1;

@@ -91,6 +91,11 @@ final class Witnesses {
         return offsets.errorOf(leadMillis, monotonicMillis.getAsLong());
     }
 
+    /** By the same. */
+    long toMiddleMillis(long leadMillis) {
+        return offsets.toMiddleMillis(leadMillis, monotonicMillis.getAsLong());
+    }
+
     private List<String> others() {
         List<String> others = new ArrayList<>(rpc.addresses().keySet());
         others.remove(rpc.self());

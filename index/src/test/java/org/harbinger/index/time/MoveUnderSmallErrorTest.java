@@ -1,0 +1,57 @@
+package org.harbinger.index.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One clock of three is off by too little to be outvoted, and a sensor that only pushes is moved. */
+class MoveUnderSmallErrorTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1_500, 1_500})
+    void shouldTakeExactlyThePushesFromAfterTheMoveThroughAnyServers(int errorMillis) {
+        cluster.machine("s2").losePower();
+        cluster.machine("s2").clock().jump(Duration.ofMillis(errorMillis));
+        cluster.start("s2");
+        cluster.runSeconds(10);
+
+        for (String mover : cluster.running()) {
+            for (String taker : cluster.running()) {
+                String id = mover + "-" + taker;
+                put(mover, id, 51.5);
+                cluster.runSeconds(5);
+                long beforeMillis = cluster.sim.nowMillis() - 300;
+                put(mover, id, 51.6);
+                cluster.sim.runFor(Duration.ofMillis(300));
+
+                assertThat(isTaken(taker, PushedReading.of(id, 3, beforeMillis)))
+                        .as("%s, from the former place", id)
+                        .isFalse();
+                assertThat(isTaken(taker, PushedReading.of(id, 20, cluster.sim.nowMillis())))
+                        .as("%s, from the new place", id)
+                        .isTrue();
+                assertThat(cluster.await(cluster.registry().get(id)).reading().value())
+                        .isEqualTo(20);
+            }
+        }
+    }
+
+    private void put(String server, String id, double lat) {
+        cluster.await(cluster.node(server)
+                .registry()
+                .put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
+    }
+
+    private boolean isTaken(String server, PushedReading reading) {
+        return cluster.await(cluster.node(server).registry().push(List.of(reading), ""))
+                        .created()
+                == 1;
+    }
+}
