@@ -96,20 +96,34 @@ public final class UplinkSchedules {
         asOfs.set(slot, millis);
     }
 
-    /** Notes a push that is later than the last, and says whether it is a fair sample. */
-    public boolean note(int slot, long atMillis, boolean repeatsValue) {
-        return note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : 0);
+    /**
+     * Notes a push that is later than the last, and says whether it is a fair sample. Its own value has no say in that, or the samples
+     * would repeat more often than the pushes do.
+     */
+    public boolean noteLevel(int slot, long atMillis, boolean repeatsValue) {
+        long trust = trusts.get(slot);
+        int forGap = note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : 0);
+        return forGap != -AGAINST_ANOTHER_GAP && trust + forGap >= SAMPLING_TRUST;
     }
 
     /**
-     * As {@link #note}, for a sensor with two states. A flip earns no trust however punctual it is, since a timer or a fault that flips
+     * As {@link #noteLevel}, for a sensor with two states. A flip earns no trust however punctual it is, since a timer or a fault that flips
      * at a steady pace would otherwise teach that every reading differs from the last.
      */
     public boolean noteState(int slot, long atMillis, boolean repeatsValue) {
-        return note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : -AGAINST_A_FLIP);
+        long trust = trusts.get(slot);
+        int forGap = note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : -AGAINST_A_FLIP);
+        return forGap != -AGAINST_ANOTHER_GAP && trust >= SAMPLING_TRUST;
     }
 
-    private boolean note(int slot, long atMillis, int forValue) {
+    /** As {@link #noteLevel}, by the rule of 0.3.0, under which a repeat could make itself a sample. */
+    public boolean note(int slot, long atMillis, boolean repeatsValue) {
+        int forGap = note(slot, atMillis, repeatsValue ? FOR_A_REPEAT : 0);
+        return forGap != -AGAINST_ANOTHER_GAP && trusts.get(slot) >= SAMPLING_TRUST;
+    }
+
+    /** Returns the trust that the push has earned by its time alone. */
+    private int note(int slot, long atMillis, int forValue) {
         Schedule known = get(slot);
         long gapMillis = known.lastMillis == 0 ? 0 : Math.min(atMillis - known.lastMillis, LONGEST_PERIOD_MILLIS);
         long periodMillis = known.periodMillis;
@@ -117,15 +131,15 @@ public final class UplinkSchedules {
         boolean onSchedule = spanned >= 1
                 && spanned <= 1 + MOST_LOST
                 && Math.abs(gapMillis - spanned * periodMillis) <= jitterMillis(periodMillis);
-        int earned = !onSchedule ? -AGAINST_ANOTHER_GAP : (spanned == 1 ? 1 : -AGAINST_A_LOSS) + forValue;
-        int trust = Math.clamp(known.trust + earned, 0, MOST_TRUST);
+        int forGap = !onSchedule ? -AGAINST_ANOTHER_GAP : spanned == 1 ? 1 : -AGAINST_A_LOSS;
+        int trust = Math.clamp(known.trust + forGap + (onSchedule ? forValue : 0), 0, MOST_TRUST);
         if (onSchedule) {
             periodMillis += (gapMillis / spanned - periodMillis) / 4;
         } else if (trust == 0) {
             periodMillis = gapMillis;
         }
         set(slot, new Schedule(atMillis, periodMillis, trust, known.asOfMillis));
-        return onSchedule && trust >= SAMPLING_TRUST;
+        return forGap;
     }
 
     /** When the sensor's first push from {@code fromMillis} on is due, or {@link #NONE}. */

@@ -56,12 +56,29 @@ class UplinkSchedulesTest {
         assertThat(sampled / 20_000.0).isBetween(least, most);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 0.3", "false, 0.3", "false, 0.5"})
+    void samplesRepeatAsOftenAsPushesDo(boolean twoStates, double loss) {
+        int sampled = 0;
+        int repeated = 0;
+        for (int push = 0; push < 40_000; push++) {
+            atMillis += periodsUntil(1 - loss) * PERIOD_MILLIS;
+            boolean repeats = random.nextDouble() < 0.6;
+            if (twoStates ? schedules.noteState(0, atMillis, repeats) : schedules.noteLevel(0, atMillis, repeats)) {
+                sampled++;
+                repeated += repeats ? 1 : 0;
+            }
+        }
+
+        assertThat((double) repeated / sampled).isBetween(0.58, 0.62);
+    }
+
     @Test
     void theNextIsExpectedFromTheThirdUntilThreeAreLost() {
         for (int push = 0; push < 3; push++) {
             assertThat(schedules.nextMillis(0, atMillis + 1)).isEqualTo(UplinkSchedules.NONE);
             atMillis += PERIOD_MILLIS;
-            schedules.note(0, atMillis, false);
+            schedules.noteLevel(0, atMillis, false);
         }
 
         assertThat(schedules.nextMillis(0, atMillis - 1)).isEqualTo(atMillis + PERIOD_MILLIS);
@@ -75,7 +92,7 @@ class UplinkSchedulesTest {
 
         for (int push = 0; push < 5; push++) {
             atMillis += 60_000;
-            schedules.note(0, atMillis, false);
+            schedules.noteLevel(0, atMillis, false);
         }
 
         assertThat(schedules.nextMillis(0, atMillis + 1)).isEqualTo(atMillis + 60_000);
@@ -93,7 +110,7 @@ class UplinkSchedulesTest {
         int sampled = 0;
         for (int push = 0; push < 20_000; push++) {
             atMillis += gaps.getAsLong();
-            sampled += schedules.note(0, atMillis, repeats.getAsBoolean()) ? 1 : 0;
+            sampled += schedules.noteLevel(0, atMillis, repeats.getAsBoolean()) ? 1 : 0;
         }
         return sampled / 20_000.0;
     }

@@ -257,9 +257,11 @@ final class Pushes {
     static Use note(ShardState state, int slot, Push push, double value) {
         long previousMillis = state.uplinks.lastMillis(slot);
         boolean repeats = value == state.contents.forecaster().lastValue(slot);
-        boolean sampled = (state.saferRules && state.contents.kind().family() == Family.TWO_STATE)
-                ? state.uplinks.noteState(slot, push.getTakenAtMs(), repeats)
-                : state.uplinks.note(slot, push.getTakenAtMs(), repeats);
+        boolean sampled = !state.saferRules
+                ? state.uplinks.note(slot, push.getTakenAtMs(), repeats)
+                : state.contents.kind().family() == Family.TWO_STATE
+                        ? state.uplinks.noteState(slot, push.getTakenAtMs(), repeats)
+                        : state.uplinks.noteLevel(slot, push.getTakenAtMs(), repeats);
         return !sampled ? Use.SETS_VALUE : isFirstOfItsSpell(push, previousMillis) ? Use.TRAINS : Use.TESTS;
     }
 
