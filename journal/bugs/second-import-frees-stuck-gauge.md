@@ -1,7 +1,12 @@
-# A stuck gauge is trusted again after an import of its last few days, in which it has not moved (open)
+# A stuck gauge was trusted again after an import of its last few days
 
-An independent check found it on real processes, and `lab/bugs/labels/second_import_frees_stuck_gauge.py` shows it. The cause comes from reading the code.
+**Found by** an independent check of labels: `lab/bugs/labels/second_import_frees_stuck_gauge.py`.
 
-**Promises:** P21 (a stuck sensor is unchecked); docs/internals/forecasts.md: "It stays stuck ... until it moves". Steps: import two weeks of a gauge, of which the last is exactly 1.05 m. It is stuck. Import its last three days. Expected: it stays unchecked, and listed by `sensors stuck`. Got: a predicted-match at 0.9998, and not listed. Cause: by reading, a history of one value fits the habits of a still sensor, and Forecaster.uploadModel asks only whether the uploaded model is stuck, not the one that it replaces. With --control the second file has both weeks.
+**How it showed.** A gauge's history showed it stuck for a week. After an import of only the last three days, it was a predicted match at 0.9998.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Cause.** A history of one value gives the habits of a sensor that never moves, and those replaced the habits by which it was stuck.
+
+**Fix.** From cluster version 9 on, a stuck sensor keeps its habits if the uploaded history has nothing but the value that it is stuck at. The history only extends the time for which it has held that.
+A history in which it moves still replaces the habits, which is how an operator shows that a sensor really is a quiet one.
+
+**Test.** `StuckSensorsTest.whenAHistoryOfOneValueIsUploaded`.

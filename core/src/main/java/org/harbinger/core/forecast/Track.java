@@ -16,6 +16,8 @@ final class Track {
     /** The share of a swing that outlives a reading however soon it comes. */
     private static final float[] SWING_KEPT = {0.8f, 0.97f};
 
+    private static final float PERIOD_JITTER = 0.1f;
+
     static final int MEANS = MEAN_SECONDS.length;
     static final int SWINGS = SWING_SECONDS.length;
 
@@ -122,6 +124,25 @@ final class Track {
     /** Whether no reading after a moment has differed from the one before. */
     boolean hasHeldSince(long millis) {
         return earlierSeconds[0] == 0 || lastMillis - (long) (1000.0 * heldSeconds) <= millis;
+    }
+
+    /** Whether it has been read, and never with another value. */
+    boolean hasOnlyRead(double only) {
+        return !isEmpty() && value == only && earlierSeconds[0] == 0;
+    }
+
+    /** The time between its readings if they keep to a period, up to one at this time, though some may be lost. Otherwise 0. */
+    long periodKeptAt(long timeMillis) {
+        float period = Math.min(gapSeconds[0], Math.min(gapSeconds[1], gapSeconds[2]));
+        boolean regular = isNearlyWhole(ageMillis(timeMillis) / (1000 * period));
+        for (float gap : gapSeconds) {
+            regular &= isNearlyWhole(gap / period);
+        }
+        return regular ? (long) (1000 * period) : 0;
+    }
+
+    private static boolean isNearlyWhole(float periods) {
+        return Math.abs(periods - Math.clamp(Math.round(periods), 1, 3)) < PERIOD_JITTER;
     }
 
     /** Whether it has had so few readings that it still holds them all. */

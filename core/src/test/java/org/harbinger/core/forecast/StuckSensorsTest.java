@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 
+import java.util.List;
+import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,5 +69,27 @@ class StuckSensorsTest {
         fresh.uploadModel(0, history);
         assertThat(fresh.isStuck(0)).isEqualTo(stuck);
         assertThat(fresh.lastReadMillis(0)).isEqualTo(town.now + 6 * MINUTE);
+    }
+
+    /** The history ends an hour before the last reading, or after it. */
+    @ParameterizedTest
+    @CsvSource({"CURRENT, -1, 0, true", "CURRENT, 1, 0, true", "CURRENT, 1, 0.5, false", "CREDULOUS, 1, 0, false"})
+    void whenAHistoryOfOneValueIsUploaded(LearningRules rules, int hours, double step, boolean stuck) {
+        jamTheFirst(rules);
+        long lastMillis = town.forecaster.lastReadMillis(0);
+        long endMillis = lastMillis + hours * HOUR;
+        long[] times = LongStream.rangeClosed(-432, 0)
+                .map(row -> endMillis + row * 10 * MINUTE)
+                .toArray();
+        double[] values = LongStream.of(times).mapToDouble(_ -> JAMMED + step).toArray();
+        History history = History.ofSamples(times, values);
+
+        town.forecaster.uploadModel(
+                0,
+                Fitter.train(town.kind, List.of(history), Fitter.Effort.QUICK, 1)
+                        .fitSensor(history));
+
+        assertThat(town.forecaster.isStuck(0)).isEqualTo(stuck);
+        assertThat(town.forecaster.lastReadMillis(0)).isEqualTo(Math.max(lastMillis, endMillis));
     }
 }
