@@ -25,3 +25,29 @@ That held only for readings in order, so [a steady pace now needs a district tha
 The one that we examined pushed every two minutes. Its rise had been learnt as each gauge's own swing, so its forecasts stayed very wide for over an hour.
 
 **Cost.** While a district turns, each reading weighs one more hypothesis.
+
+## Doubt within a period
+
+**The problem.** In the period after a rise, gauges were still rejected for their true level. We printed the hypotheses of eight such fleets, expecting a slope that ended late. Only one or two had that.
+The others had all sorts of paths: steps for a slope, a false fall, a rise that began again. Each fitted every reading, and each was sure of itself. No further rival would cover them all.
+
+**Choice.** Readings that come once a period cannot say how a move was spread within it, so the forecast now says so. Where a district's readings keep to a period, and it has had a slope or three turns in the last two,
+a forecast gains the variance of a Brownian bridge. Its deviation is a share of the district's path over those two periods. What is learnt does not change.
+
+These are the shares of gauges rejected, and unchecked, for their true level in the period after a rise. The first 100 fleets are drawn as above, with other seeds. The other 120 have periods of 10 to 30 minutes, and rises of only 20 to 60.
+
+| Share of the path | Fleets as above | Short rises |
+|---|---|---|
+| None | 4.9%, 27% | 14%, 19% |
+| 0.1 | 2.7%, 38% | |
+| 0.15 | | 5.3%, 61% |
+| 0.2 (chosen) | 1.4%, 52% | 4.0%, 72% |
+| 0.25 | 1.1%, 58% | 3.0%, 80% |
+| 0.6 | 2.5%, 77% | |
+
+Too wide a forecast rejects a narrow range as well, which is why the last row is worse. During the rise, the chosen share takes the rejected from 3.2% to 1.4%.
+
+**A wrong guess.** We first took the period from the sensor's own last gaps. But an imported history is sampled every ten minutes, so sensors that are only ever read passed for pushing ones, and [their calibration suffered](bugs/partial-flood-expects-wild-levels.md).
+A district now needs a run of punctual readings.
+
+**Cost.** More gauges are unchecked for a narrow range, during a gradual move and for two periods after it. A district stores nine more bytes. `PushingFleetsTest.fewAreRejectedInThePeriodAfterARise` is the test.

@@ -15,6 +15,10 @@ final class ChangepointHypothesis {
     static final long MEMORY_MILLIS = 2 * Profile.HOUR_MILLIS;
 
     private static final long PROVING_MILLIS = 40_000;
+    /** A slope is dated about this long before the first reading that shows it. */
+    private static final long UNSEEN_START_MILLIS = 15_000;
+
+    private static final long BURST_MILLIS = 2000;
 
     /** Over less than this share of the distance so far, a scale's slope would be lost in rounding. */
     private static final float LEAST_SECANT = 0.01f;
@@ -137,6 +141,33 @@ final class ChangepointHypothesis {
         ChangepointHypothesis steady = until.then(rest, newWeight);
         steady.confirmations = confirmations;
         return steady;
+    }
+
+    /**
+     * A copy to forecast by. Readings of one moment fit a step as well as a slope that has just begun, however steep. So until readings
+     * have measured its pace, a slope goes on past the last of them for only twice as long as they have watched it. Where readings
+     * keep to no period, sentinels soon test a slope, and this holds only if many have come in one burst.
+     */
+    ChangepointHypothesis asWatchedUntil(long readMillis, boolean periodic, float newWeight) {
+        ChangepointHypothesis copy = copy(newWeight);
+        if (!isSloping() || readMillis <= turnMillis() || Maths.square(last().size()) >= 9 * last().variance()) {
+            return copy;
+        }
+        long watchedMillis = Math.max(0, readMillis - turnMillis() - UNSEEN_START_MILLIS);
+        if (periodic || (confirmations >= ShiftResponse.CONFIRMATIONS && watchedMillis < BURST_MILLIS)) {
+            copy.moves = moves.clone();
+            copy.moves[moves.length - 1] = last().endingAt(readMillis + 2 * watchedMillis);
+        }
+        return copy;
+    }
+
+    /** How far its moves go between two moments, whichever way each does. */
+    float path(long fromMillis, long toMillis) {
+        float sum = 0;
+        for (Move move : moves) {
+            sum += Math.abs(move.size()) * move.within(fromMillis, toMillis);
+        }
+        return sum;
     }
 
     /** Whether any of its slopes was under way after a moment. */

@@ -17,6 +17,8 @@ final class District implements Districts.Area {
     int drawnSensors;
     /** How many of its sensors are too far from its centre to belong to it. */
     int farSensors;
+    /** Whether its present sensors have been found to be scattered, which spares asking again. */
+    boolean knownScattered;
 
     private double lat;
     private double lon;
@@ -83,19 +85,17 @@ final class District implements Districts.Area {
     }
 
     float metersTo(float[] point) {
-        float sum = 0;
-        for (int axis = 0; axis < centre.length; axis++) {
-            sum += Maths.square(point[axis] - centre[axis]);
-        }
-        return Maths.sqrt(sum);
+        return Districts.metersBetween(point, centre);
+    }
+
+    Outlook.Terms terms() {
+        return terms;
     }
 
     /** Lets forecasts see the hypotheses as they are now. */
     void publish(Outlook.Terms on) {
         terms = on;
-        outlook = on.nowMillis() == Track.NEVER
-                ? Outlook.CALM
-                : Outlook.of(hypotheses, on.nowMillis(), on.noise(), on.clarity());
+        outlook = on.nowMillis() == Track.NEVER ? Outlook.CALM : Outlook.of(hypotheses, on);
     }
 
     int bytes() {
@@ -125,12 +125,16 @@ final class District implements Districts.Area {
 
     /** What a copy needs in order to give the same forecasts before its first reading. */
     void writeOutlook(ByteBuffer out) {
-        out.putLong(terms.nowMillis()).putFloat(terms.noise()).putFloat(terms.clarity());
+        out.putLong(terms.nowMillis())
+                .putFloat(terms.noise())
+                .putFloat(terms.clarity())
+                .putLong(terms.periodMillis())
+                .put((byte) terms.punctuality());
         out.putFloat(hedge.nearness()).putFloat(hedge.distance());
     }
 
     void readOutlook(ByteBuffer in) {
-        publish(new Outlook.Terms(in.getLong(), in.getFloat(), in.getFloat()));
+        publish(new Outlook.Terms(in.getLong(), in.getFloat(), in.getFloat(), in.getLong(), in.get()));
         hedge = new Hedge(in.getFloat(), in.getFloat());
     }
 

@@ -9,16 +9,20 @@ import org.harbinger.core.table.SensorTable;
 
 /**
  * Divides a shard into districts with about as many sensors each, by a k-d tree, so they are compact, and small where
- * sensors are dense. None is wider than one storm. A district is divided only when one of its sensors is read, so the order in which a replica added
+ * sensors are dense. None joins a town to sensors that are out of one storm's reach. A district is divided only when one of its sensors is read, so the order in which a replica added
  * them makes no difference. Any thread may look up a slot's district; the rest is the writer's.
  */
 final class Districts {
     static final double EARTH_METERS = 6_371_000;
     private static final int AXES = 3;
-    /** Along any axis. Sensors that are further apart share no sudden move, however few they are. */
+    /** Along any axis. A town's sudden move says nothing of sensors that are further away. */
     private static final float WIDEST_METERS = 200_000;
     /** Just over the diagonal of such a cube, so a district that has just been drawn has no sensor this far from its centre. */
     private static final float FAR_METERS = 1.75f * WIDEST_METERS;
+    /** The same for sensors that are {@link #areScattered scattered}. */
+    private static final float WIDEST_SCATTERED_METERS = 1_000_000;
+    /** Sensors make a town if enough to confirm a move lie within this share of their district's width. */
+    private static final float TOWN_SHARE = 1 / 16f;
 
     /** A district, or a cut between two areas. */
     sealed interface Area permits District, Cut {}
@@ -54,24 +58,80 @@ final class Districts {
         districts[slot] = (District) area;
         districts[slot].slots.add(slot);
         districts[slot].farSensors += districts[slot].metersTo(point) > FAR_METERS ? 1 : 0;
+        districts[slot].knownScattered = false;
         bySlot = districts;
     }
 
     void remove(int slot) {
         IntArrayList slots = of(slot).slots;
         slots.removeInt(slots.lastIndexOf(slot));
+        of(slot).knownScattered = false;
         of(slot).farSensors -= of(slot).metersTo(pointOf(slot)) > FAR_METERS ? 1 : 0;
     }
 
     /** The district of a sensor that has just been read, drawn again first if it has grown by half, or too wide. */
     District drawn(int slot, LearningRules rules) {
         District whole = of(slot);
-        if (whole.slots.size() > whole.drawnSensors * 3 / 2 || (rules.boundsDistricts() && whole.farSensors > 0)) {
-            Area divided = divide(
-                    whole, whole.slots.intStream().mapToObj(this::pointOf).toList(), rules);
-            plant(replace(root, whole, divided), whole.slots);
+        if (whole.slots.size() > whole.drawnSensors * 3 / 2 || (rules.boundsDistricts() && isTooWide(whole))) {
+            plant(replace(root, whole, divide(whole, pointsOf(whole), rules)), whole.slots);
         }
         return of(slot);
+    }
+
+    private boolean isTooWide(District district) {
+        if (district.farSensors == 0 || district.knownScattered) {
+            return false;
+        }
+        district.knownScattered = areScattered(pointsOf(district));
+        return !district.knownScattered;
+    }
+
+    private List<float[]> pointsOf(District district) {
+        return district.slots.intStream().mapToObj(this::pointOf).toList();
+    }
+
+    /**
+     * Whether sensors lie thinly over one region, with no town and no wide gap among them. Any move that enough of them confirm is then a
+     * wide one, and parts of the region would have too few to confirm it.
+     */
+    private boolean areScattered(List<float[]> points) {
+        float[] sorted = sortedAlong(widestAxis(points), points);
+        float widthMeters = sorted[sorted.length - 1] - sorted[0];
+        if (sorted.length > usualSensors || widthMeters > WIDEST_SCATTERED_METERS) {
+            return false;
+        }
+        for (int i = 1; i < sorted.length; i++) {
+            if (sorted[i] - sorted[i - 1] > WIDEST_METERS) {
+                return false;
+            }
+        }
+        for (float[] point : points) {
+            int near = 0;
+            for (float[] other : points) {
+                near += metersBetween(point, other) <= TOWN_SHARE * widthMeters ? 1 : 0;
+            }
+            if (near >= ShiftResponse.CONFIRMATIONS) {
+                return false;
+            }
+        }
+        return widthMeters > WIDEST_METERS;
+    }
+
+    static float metersBetween(float[] one, float[] other) {
+        float sum = 0;
+        for (int axis = 0; axis < AXES; axis++) {
+            sum += Maths.square(one[axis] - other[axis]);
+        }
+        return Maths.sqrt(sum);
+    }
+
+    private static float[] sortedAlong(int axis, List<float[]> points) {
+        float[] sorted = new float[points.size()];
+        for (int i = 0; i < sorted.length; i++) {
+            sorted[i] = points.get(i)[axis];
+        }
+        Arrays.sort(sorted);
+        return sorted;
     }
 
     private void plant(Area newRoot, IntArrayList slots) {
@@ -84,13 +144,12 @@ final class Districts {
     private Area divide(District whole, List<float[]> points, LearningRules rules) {
         int parts = Math.ceilDiv(points.size(), usualSensors);
         int axis = widestAxis(points);
-        float[] sorted = new float[points.size()];
-        for (int i = 0; i < sorted.length; i++) {
-            sorted[i] = points.get(i)[axis];
-        }
-        Arrays.sort(sorted);
+        float[] sorted = sortedAlong(axis, points);
         float meters = sorted[(int) ((long) sorted.length * (parts / 2) / parts)];
-        if (meters == sorted[0] && rules.boundsDistricts() && sorted[sorted.length - 1] - sorted[0] > WIDEST_METERS) {
+        if (meters == sorted[0]
+                && rules.boundsDistricts()
+                && sorted[sorted.length - 1] - sorted[0] > WIDEST_METERS
+                && !areScattered(points)) {
             meters = (sorted[0] + sorted[sorted.length - 1]) / 2;
         }
         if (meters == sorted[0]) {

@@ -33,6 +33,9 @@ final class LevelShiftResponse extends ShiftResponse {
     /** How far a district's pace may be from that of one of its sensors, as a share of it. */
     private static final float STEADY_PACE_DOUBT = 0.2f;
 
+    /** The deviation that {@link #varianceWithinPeriod} rests on, as a share of the district's path over two periods. */
+    private static final float PATH_DOUBT = 0.2f;
+
     private final Scale scale;
 
     // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
@@ -231,6 +234,7 @@ final class LevelShiftResponse extends ShiftResponse {
     @Override
     float atLeastFromPlace(ChangepointHypothesis hypothesis, double edge, float alone) {
         follow(hypothesis);
+        changeVariance += varianceWithinPeriod(hypothesis);
         if (changeVariance == 0) {
             return alone;
         }
@@ -245,6 +249,20 @@ final class LevelShiftResponse extends ShiftResponse {
                 ? bell
                 : curve.atLeast(track.value + scale.changeOf(track.value, change), edge, ageMillis);
         return alone + follows * (moved + blurred * (bell - moved) - alone);
+    }
+
+    /**
+     * Where sensors are read once a period, readings test a hypothesis over whole periods alone. How a gradual move was spread within
+     * one is a guess, so the doubt is greatest halfway to the next reading, as in a Brownian bridge.
+     */
+    private float varianceWithinPeriod(ChangepointHypothesis hypothesis) {
+        long sinceMillis = nowMillis - 2 * periodMillis;
+        if (ageMillis >= periodMillis
+                || !(hypothesis.slopesAfter(sinceMillis) || hypothesis.turnsSince(sinceMillis) > 2)) {
+            return 0;
+        }
+        float along = (float) ageMillis / periodMillis;
+        return Maths.square(PATH_DOUBT * gain * hypothesis.path(sinceMillis, nowMillis)) * along * (1 - along);
     }
 
     @Override

@@ -3,6 +3,8 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.harbinger.api.Family;
@@ -37,6 +39,9 @@ final class Neighbours {
     private static final long HEDGE_MILLIS = 2000;
     /** A hedge that is further than this from a move is too small to show in an answer. */
     private static final float LEAST_NEARNESS = 0.02f;
+
+    private static final Comparator<District> ALONG_FIRST_AXIS =
+            Comparator.comparingDouble(district -> district.centre[0]);
 
     final Scale scale = new Scale();
     final Districts districts;
@@ -107,7 +112,8 @@ final class Neighbours {
         district.hypotheses.learn(sensor, value, presentMillis, rules);
         float share = sensor.shareMoved(district.hypotheses.best());
         Move news = share > 0.5f ? district.hypotheses.takeNews(presentMillis, rules) : null;
-        publish(district, sensor, presentMillis);
+        long keptMillis = rules.storesOutlooks() ? sensor.track.periodKeptAt(sensor.atMillis) : 0;
+        publish(district, district.terms().at(presentMillis, sensor).afterReading(keptMillis));
         if (news != null && news.size() != 0) {
             alerts.noteConfirmed(district);
         }
@@ -122,7 +128,7 @@ final class Neighbours {
                         && thereMillis - presentMillis < Profile.STEP_MILLIS
                         && reaches > LEAST_NEWS_CHANCE
                         && other.hypotheses.hear(news, reaches, thereMillis)) {
-                    publish(other, sensor, thereMillis);
+                    publish(other, other.terms().at(thereMillis, sensor));
                 }
             }
         }
@@ -137,13 +143,32 @@ final class Neighbours {
         hedgedMillis = nowMillis;
         List<District> moved = districts.all().stream()
                 .filter(district -> Maths.square(district.outlook.disturbance()) > LEAST_NEARNESS)
+                .sorted(ALONG_FIRST_AXIS)
                 .toList();
+        float widestMeters = (float) moved.stream()
+                .mapToDouble(district -> district.radiusMeters)
+                .max()
+                .orElse(0);
+        float greatest = (float) moved.stream()
+                .mapToDouble(district -> district.outlook.disturbance())
+                .max()
+                .orElse(0);
         for (District district : districts.all()) {
             Hedge strongest = Hedge.NONE;
-            for (District other : moved) {
-                float nearness = Maths.square(other.outlook.disturbance()) * closeness(district, other);
-                if (nearness > Math.max(LEAST_NEARNESS, strongest.nearness())) {
-                    float distance = other.outlook.reach(nowMillis);
+            int found = Collections.binarySearch(moved, district, ALONG_FIRST_AXIS);
+            int next = found < 0 ? -found - 1 : found;
+            // It looks each way along the axis, until even the greatest move would be too far off to bear more.
+            for (int way = 1; way >= -1; way -= 2) {
+                for (int i = way > 0 ? next : next - 1; 0 <= i && i < moved.size(); i += way) {
+                    District other = moved.get(i);
+                    float least = Math.max(LEAST_NEARNESS, strongest.nearness());
+                    float atMost =
+                            closeness(other.centre[0] - district.centre[0], district.radiusMeters + widestMeters);
+                    if (Maths.square(greatest) * atMost <= least) {
+                        break;
+                    }
+                    float nearness = Maths.square(other.outlook.disturbance()) * closeness(district, other);
+                    float distance = nearness > least ? other.outlook.reach(nowMillis) : 0;
                     strongest = distance > 0 ? new Hedge(nearness, distance) : strongest;
                 }
             }
@@ -156,13 +181,18 @@ final class Neighbours {
 
     /** From 1 for a district and itself, down to 0. */
     private static float closeness(District one, District other) {
-        float apart = one.metersTo(other.centre) / (NEWS_REACH * (one.radiusMeters + other.radiusMeters));
-        return one == other ? 1 : 1 / (1 + apart * apart);
+        return one == other ? 1 : closeness(one.metersTo(other.centre), one.radiusMeters + other.radiusMeters);
     }
 
-    private void publish(District district, ShiftResponse sensor, long nowMillis) {
+    private static float closeness(float apartMeters, float radiiMeters) {
+        float apart = apartMeters / (NEWS_REACH * radiiMeters);
+        return 1 / (1 + apart * apart);
+    }
+
+    private void publish(District district, Outlook.Terms terms) {
+        long nowMillis = terms.nowMillis();
         boolean wasChanging = district.outlook.isChanging(nowMillis);
-        district.publish(new Outlook.Terms(nowMillis, sensor.noise(), sensor.clarity()));
+        district.publish(terms);
         if (!wasChanging && district.outlook.isChanging(nowMillis)) {
             changed.add(district);
         }

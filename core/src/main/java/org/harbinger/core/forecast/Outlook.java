@@ -12,6 +12,7 @@ import java.util.List;
  * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
  * @param patrolSeconds how long after {@code readMillis} it is due a patrol
  * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
+ * @param periodMillis the period that nearly all of its readings keep to, or 0
  */
 record Outlook(
         List<ChangepointHypothesis> hypotheses,
@@ -19,8 +20,9 @@ record Outlook(
         float turnsPerSecond,
         float patrolSeconds,
         long readMillis,
-        float disturbance) {
-    static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0);
+        float disturbance,
+        long periodMillis) {
+    static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0, 0);
 
     private static final int MOST_HYPOTHESES = 4;
     /** A district that nobody has read for this long is worth a few reads, or the first query after a storm would be misled. */
@@ -48,13 +50,35 @@ record Outlook(
      *
      * @param noise the variance of what one reading says of a distance
      * @param clarity how far one reading goes toward telling a move from none
+     * @param periodMillis the period that a reading last kept to, as a push does, or 0
+     * @param punctuality it rises with each reading that keeps to a period, and falls faster with each other one
      */
-    record Terms(long nowMillis, float noise, float clarity) {
-        static final int BYTES = Long.BYTES + 2 * Float.BYTES;
+    record Terms(long nowMillis, float noise, float clarity, long periodMillis, int punctuality) {
+        static final int BYTES = 2 * Long.BYTES + 2 * Float.BYTES + 1;
+
+        /** Reads that are chosen one by one seldom get this far by chance. */
+        private static final int PUNCTUAL = 8;
+
+        /** For a district whose readings are not known to keep to a period. */
+        Terms(long nowMillis, float noise, float clarity) {
+            this(nowMillis, noise, clarity, 0, 0);
+        }
+
+        Terms at(long millis, ShiftResponse sensor) {
+            return new Terms(millis, sensor.noise(), sensor.clarity(), periodMillis, punctuality);
+        }
+
+        Terms afterReading(long keptMillis) {
+            int next = Math.clamp(punctuality + (keptMillis > 0 ? 1L : -3L), 0, 2 * PUNCTUAL);
+            return new Terms(nowMillis, noise, clarity, keptMillis > 0 ? keptMillis : periodMillis, next);
+        }
     }
 
-    /** See {@link Terms}. */
-    static Outlook of(ChangepointHypotheses belief, long nowMillis, float noise, float clarity) {
+    static Outlook of(ChangepointHypotheses belief, Terms terms) {
+        long nowMillis = terms.nowMillis;
+        float noise = terms.noise;
+        float clarity = terms.clarity;
+        long periodMillis = terms.punctuality >= Terms.PUNCTUAL ? terms.periodMillis : 0;
         List<ChangepointHypothesis> all = belief.all();
         long fromMillis = nowMillis - RECENT_MILLIS;
         float likeliest = lately(belief.best(), nowMillis);
@@ -90,7 +114,8 @@ record Outlook(
                     .findFirst()
                     .orElse(null);
             if (twin == null) {
-                hypotheses.add(hypothesis.copy(hypothesis.weight / sum));
+                hypotheses.add(
+                        hypothesis.asWatchedUntil(belief.readMillis(), periodMillis > 0, hypothesis.weight / sum));
             } else {
                 twin.weight += hypothesis.weight / sum;
             }
@@ -101,7 +126,8 @@ record Outlook(
                 clarity * belief.turnsPerSecond(nowMillis, clarity),
                 PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
                 belief.readMillis(),
-                disturbance);
+                disturbance,
+                periodMillis);
     }
 
     /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */

@@ -1,6 +1,5 @@
 package org.harbinger.core.forecast;
 
-import java.util.List;
 import org.harbinger.api.Family;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +35,8 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
 
     /** As {@link #standAt} takes it. */
     int capacity;
+    /** Of the outlook in hand. */
+    long periodMillis;
 
     // Times on the clock of the hypothesis in hand, which runs late for a sensor that its front reaches late.
     long anchorMillis;
@@ -87,10 +88,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     }
 
     /** The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone. */
-    final float atLeast(List<ChangepointHypothesis> hypotheses, double edge, float alone) {
+    final float atLeast(Outlook outlook, double edge, float alone) {
         float sum = 0;
         partOfMoves = 0;
-        for (ChangepointHypothesis hypothesis : hypotheses) {
+        periodMillis = outlook.periodMillis();
+        for (ChangepointHypothesis hypothesis : outlook.hypotheses()) {
             place(hypothesis);
             float chance = atLeastFromPlace(hypothesis, edge, alone);
             partOfMoves += hypothesis.weight * partOfMovesFromPlace();

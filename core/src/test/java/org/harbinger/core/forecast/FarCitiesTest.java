@@ -18,6 +18,7 @@ class FarCitiesTest {
     private static final int DRY = 20;
     private static final int GAUGES = 160;
     private static final int ROUNDS = 40;
+    private static final long END = Town.START + ROUNDS * 10 * MINUTE;
 
     /** The district is drawn by the new rules, or by the old ones before an upgrade, or the upgrade never comes. */
     @ParameterizedTest
@@ -50,5 +51,51 @@ class FarCitiesTest {
                 .isGreaterThan(0.5f);
         assertThat(forecaster.probability(0, Range.atLeast(1.3), now + MINUTE) > 0.05)
                 .isEqualTo(spreads);
+    }
+
+    /** Half of them have pushed since the flood, and the rest have yet to. */
+    @ParameterizedTest
+    @CsvSource({"20, 6", "60, 6", "150, 6", "100, 15"})
+    void gaugesThatAreScatteredOverACountryShareItsFlood(int gauges, double degrees) {
+        int rejected = 0;
+        for (int seed = 0; seed < 5; seed++) {
+            Forecaster forecaster = flooded(seed, gauges, 0, degrees);
+            for (int slot = 0; slot < gauges; slot++) {
+                rejected += forecaster.probability(slot, Range.atLeast(1.6), END) < 0.1f ? 1 : 0;
+            }
+        }
+
+        // In the widest fleets, a gauge can lie beyond a storm's reach of all the others.
+        assertThat(rejected).isLessThanOrEqualTo(degrees > 10 ? 5 : 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 8", "30, 20", "30, 135"})
+    void butNotTheFloodOfATownFarFromThem(int scattered, int inTown) {
+        Forecaster forecaster = flooded(1, scattered, inTown, 6);
+
+        assertThat(forecaster.probability(0, Range.atLeast(1.6), END)).isLessThan(0.5f);
+    }
+
+    /** The first gauge is in one corner, and the town in the other. The flood is the town's, if there is one. */
+    private static Forecaster flooded(int seed, int scattered, int inTown, double degrees) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int gauges = scattered + inTown;
+        SensorTable table = new SensorTable(gauges);
+        Forecaster forecaster = new Forecaster(Kind.RIVER_GAUGE, table);
+        for (int slot = 0; slot < gauges; slot++) {
+            double span = slot < scattered ? degrees : 0.05;
+            double north = slot == 0 ? span : random.nextDouble(span);
+            double east = slot == 0 ? span : random.nextDouble(span);
+            table.add(new Sensor("s" + slot, "river-gauge", "g", 48 + north, 1.4 * east, "", 0, 30, false), 1);
+            forecaster.add(slot);
+        }
+        table.publish();
+        int firstFlooded = ROUNDS * gauges - (inTown > 0 ? inTown : gauges / 2);
+        for (int push = 0; push < ROUNDS * gauges; push++) {
+            double level = random.nextGaussian(push < firstFlooded ? 1 : 2, 0.01);
+            forecaster.learn(push % gauges, level, Town.START + 10 * MINUTE * push / gauges);
+        }
+        return forecaster;
     }
 }

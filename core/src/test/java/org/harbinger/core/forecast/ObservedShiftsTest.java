@@ -77,7 +77,7 @@ class ObservedShiftsTest {
                 .then(Move.step(START, 40, 1), 1)
                 .then(Move.step(START + 10 * MINUTE, -40, 1), 1));
         now += 11 * MINUTE;
-        Outlook outlook = Outlook.of(belief, now, 1, 1);
+        Outlook outlook = Outlook.of(belief, new Outlook.Terms(now, 1, 1));
 
         assertThat(outlook.chanceOfGoing(40, now)).isEqualTo(1);
         assertThat(outlook.chanceOfGoing(100, now)).isZero();

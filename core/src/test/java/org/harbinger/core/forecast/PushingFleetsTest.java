@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.forecast.PushingGauges.Push;
+import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,20 @@ class PushingFleetsTest {
                 .isLessThan(0.05);
         assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CREDULOUS)))
                 .isGreaterThan(0.5);
+    }
+
+    @Test
+    void fewAreRejectedInThePeriodAfterARise() {
+        assertThat(IntStream.range(0, 2 * FLEETS)
+                        .mapToDouble(PushingFleetsTest::rejectedAsARiseEnds)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(0.05);
+    }
+
+    @Test
+    void aFloodThatHalfShowAtOneMomentIsNotCarriedOnAsASteepRise() {
+        assertThat(worst(PushingFleetsTest::highestExpectedAfterAPartialFlood)).isLessThan(3);
     }
 
     @Test
@@ -103,6 +119,42 @@ class PushingFleetsTest {
         gauges.pushes(period, random.nextDouble(0.003, 0.02), from + length + period * random.nextInt(3, 9))
                 .forEach(gauges::deliver);
         return rejected(gauges, height / 10);
+    }
+
+    /** The share of gauges that are rejected for their true level, at a random moment of the period after a rise. */
+    static double rejectedAsARiseEnds(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        long period = MINUTE * random.nextInt(10, 31);
+        long from = START + MINUTE * random.nextInt(120, 400);
+        long length = MINUTE * random.nextInt(20, 60);
+        double height = random.nextDouble(1, 6);
+        PushingGauges gauges = fleet(random, from, length, height, LearningRules.CURRENT);
+        gauges.pushes(period, 0.01, from + length + random.nextLong(period)).forEach(gauges::deliver);
+        return rejected(gauges, height / 10);
+    }
+
+    /** Thirty gauges push within a second, every five minutes, and half of them have just gone from 1 m to 2 m. */
+    static double highestExpectedAfterAPartialFlood(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Town town = new Town(Kind.RIVER_GAUGE, 30);
+        double[] calm = random.doubles(town.size, 1, 1.1).toArray();
+        List<Integer> order =
+                new ArrayList<>(IntStream.range(0, town.size).boxed().toList());
+        for (int left = 40; left >= 0; left--) {
+            town.now += 5 * MINUTE;
+            Collections.shuffle(order, random);
+            for (int slot : order) {
+                double level = calm[slot] + (left == 0 && slot >= town.size / 2 ? 1 : 0);
+                town.forecaster.learn(
+                        slot, random.nextGaussian(level, 0.01), town.now - 30L * (7 * slot % town.size), town.now);
+            }
+        }
+        ForecastTime later = ForecastTime.now(town.now + 95_000);
+        return IntStream.range(0, town.size)
+                .mapToDouble(slot -> Objects.requireNonNull(town.forecaster.estimate(slot, later))
+                        .expected())
+                .max()
+                .orElseThrow();
     }
 
     /** How much the share of flooded gauges that are rejected grows when a few send the readings that they had stored. */
