@@ -58,6 +58,18 @@ class FaultCodeStormTest {
     }
 
     @Test
+    void shouldPredictNoMatchIfEachFaultyDockHasSentATrueValueSince() {
+        cluster.runSeconds(130);
+        cluster.reply = Reply.fresh(2);
+        for (int number = 0; number < FAULTY; number++) {
+            cluster.demand(dock(number));
+            cluster.runSeconds(1);
+        }
+
+        shouldPredictNoMatchOnceTheirValueIsAFaultCode();
+    }
+
+    @Test
     void shouldKeepAStormThatTheNewCodeHasNoPartIn() {
         long before = predictedMatches();
         Kind withCode = new Kind(TestCluster.KIND, "bikes", Kind.BIKE_DOCK.family(), 0, 1000, null, List.of(999.0));
