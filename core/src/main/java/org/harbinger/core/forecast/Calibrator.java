@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.floats.FloatUnaryOperator;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.harbinger.api.Family;
 import org.harbinger.core.softstate.SoftState;
@@ -8,7 +9,7 @@ import org.harbinger.core.softstate.SoftState;
 /**
  * Makes stated chances come true as often as they say. Each reading tests what this replica had stated about its sensor,
  * and a chance is then replaced by how often such chances have lately held. What a replica was asked is its own affair,
- * so this is not stored: a new one learns it again.
+ * so replicas differ in this. Each saves its own in its snapshots.
  *
  * <p>It shifts the log odds, along a line through a few knots. There is a line for a fresh reading and for an old one, each
  * in a calm district and in one that has moved, and a forecast blends the four. Those are what the planner picks its reads
@@ -45,6 +46,8 @@ final class Calibrator {
     private static final int MOVED = 2;
     private static final int LINES = 4;
     private static final int CELLS = LINES * KNOTS.length;
+
+    static final int BYTES = Long.BYTES + 2 * LogOddsFilter.bytes(CELLS) + 2 * CELLS * Float.BYTES;
 
     /** Few readings test a younger forecast, so its correction shrinks with its age. */
     private static final float FRESH_MILLIS = 1000f * Curve.KNOT_SECONDS[1];
@@ -142,6 +145,24 @@ final class Calibrator {
             Arrays.fill(shares, 0, firstSpellCell, 0);
             quick.learn(shares, logOdds, reached, spellWeight * weight);
         }
+    }
+
+    boolean hasLearnt() {
+        return publishedMillis != 0;
+    }
+
+    void write(ByteBuffer out) {
+        Floats.write(out.putLong(publishedMillis), lasting, shifts);
+        slow.write(out);
+        quick.write(out);
+    }
+
+    /** Only before any other thread has it. */
+    void read(ByteBuffer in) {
+        publishedMillis = in.getLong();
+        Floats.read(in, lasting, shifts);
+        slow.read(in);
+        quick.read(in);
     }
 
     private static float logOddsOf(float chance) {

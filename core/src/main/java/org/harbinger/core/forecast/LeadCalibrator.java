@@ -3,6 +3,7 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
+import java.nio.ByteBuffer;
 
 /**
  * Corrects the chances of a continuous value at a later time. The network and the {@link Calibrator} learn only from the step between
@@ -12,7 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2FloatFunction;
  * is due, whatever was read in between. They teach three shifts of the log odds, which grow with the lead: one upward, one toward
  * an even chance, and one that raises small risks (Platt scaling, with a term for the tails).
  *
- * <p>It is not stored, and never reverses the order of two chances. Any thread may correct; the rest is the writer's. See
+ * <p>Its open trials are not stored. It never reverses the order of two chances. Any thread may correct; the rest is the writer's. See
  * journal/later-times.md.
  */
 final class LeadCalibrator {
@@ -25,6 +26,7 @@ final class LeadCalibrator {
     private static final int STEPS = 6;
 
     private static final int TERMS = 3;
+    static final int BYTES = LogOddsFilter.bytes(TERMS) + TERMS * Float.BYTES;
     private static final float[][] PRIOR = {{0.1f, 0, 0}, {0, 0.1f, 0}, {0, 0, 0.1f}};
     /** With a memory of half a day it chased the weather, which had turned by the time that a trial showed it. */
     private static final long MEMORY_MILLIS = 8 * Profile.DAY_MILLIS;
@@ -51,6 +53,17 @@ final class LeadCalibrator {
             shift += learnt[term] * share(term, logOdds, leadMillis);
         }
         return Maths.sigmoid(logOdds + shift);
+    }
+
+    void write(ByteBuffer out) {
+        Floats.write(out, shifts);
+        filter.write(out);
+    }
+
+    /** Only before any other thread has it. */
+    void read(ByteBuffer in) {
+        Floats.read(in, shifts);
+        filter.read(in);
     }
 
     private static float logOddsOf(float chance) {

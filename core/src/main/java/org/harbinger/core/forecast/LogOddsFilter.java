@@ -1,5 +1,6 @@
 package org.harbinger.core.forecast;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** An extended Kalman filter on some shifts of log odds, which fade toward zero. For one thread. */
@@ -58,5 +59,19 @@ final class LogOddsFilter {
             add(covariance[i], covariance[i], kept * kept - 1);
             add(covariance[i], usual[i], 1 - kept * kept);
         }
+    }
+
+    static int bytes(int shifts) {
+        return shifts * (shifts + 1) * Float.BYTES;
+    }
+
+    void write(ByteBuffer out) {
+        Floats.write(out, shifts);
+        Floats.write(out, covariance);
+    }
+
+    void read(ByteBuffer in) {
+        Floats.read(in, shifts);
+        Floats.read(in, covariance);
     }
 }

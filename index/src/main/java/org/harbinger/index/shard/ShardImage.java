@@ -90,6 +90,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
                 .setSaferRules(state.saferRules)
                 .setFenceRows(fences.size())
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
+                .setCalibration(ByteString.copyFrom(state.contents.forecaster().exportCalibration()))
                 .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
                 .addAllGateways(state.gateways.values())
                 .setArmUnreliability(state.arms.isEmpty() ? 0 : state.armedOdds.unreliability())

@@ -124,6 +124,7 @@ public final class ShardState {
                 new Movers());
         if (!header.getForecaster().isEmpty()) {
             forecaster.importShared(header.getForecaster().toByteArray());
+            forecaster.importCalibration(header.getCalibration().toByteArray());
         }
         header.getFencesList().forEach(fence -> fences.put(fence.getId(), fence));
         header.getPartingsList().forEach(partings::keep);

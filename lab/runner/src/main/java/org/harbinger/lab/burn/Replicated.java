@@ -57,6 +57,7 @@ record Replicated(SortedMap<String, Message> pieces) {
                 HEADER,
                 header.toBuilder()
                         .clearPlanner()
+                        .clearCalibration()
                         .clearArmUnreliability()
                         .clearCompared()
                         .clearMovers()
