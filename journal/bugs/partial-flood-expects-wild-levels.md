@@ -8,7 +8,7 @@
 Readings of one moment fit that as well as a step, and now and then it crowded the step out. Nothing was read for five minutes, and the slope was carried on, on the logarithmic scale.
 
 **Fix.** Until a slope's pace is three deviations from zero, forecasts carry it past the last reading for only twice as long as readings have watched it. What is learnt does not change.
-That applies where readings keep to a period, or where five have borne the slope out within two seconds.
+That applies where readings keep to a period. Elsewhere we rely on sentinels to test a new slope, so a burst of reads that no read can follow is not covered.
 
 | Of 8,919 gauges in 200 random partial floods | Expected over 1 m off | Predicted to be 1 m higher | Rejected for their true level |
 |---|--:|--:|--:|
@@ -16,6 +16,6 @@ That applies where readings keep to a period, or where five have borne the slope
 | After | 3 | 0 | 0 |
 
 **What failed first.** Applied to every district, this and [the doubt within a period](../unseen-turns.md#doubt-within-a-period) made real rises worse. Over the 12 towns of `RisingRiversTest` the mean error went from 0.031 to 0.045.
-With 20 s of grace, and one punctual reading taken as the sign of a period, it was 0.038.
+With 20 s of grace, and one punctual reading taken as the sign of a period, it was 0.038. Applied also to any slope that five readings had borne out at once, it went from 0.035 to 0.042 over 28 towns.
 
 **Test.** `PushingFleetsTest.aFloodThatHalfShowAtOneMomentIsNotCarriedOnAsASteepRise`.

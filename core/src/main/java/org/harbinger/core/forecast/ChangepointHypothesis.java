@@ -18,8 +18,6 @@ final class ChangepointHypothesis {
     /** A slope is dated about this long before the first reading that shows it. */
     private static final long UNSEEN_START_MILLIS = 15_000;
 
-    private static final long BURST_MILLIS = 2000;
-
     /** Over less than this share of the distance so far, a scale's slope would be lost in rounding. */
     private static final float LEAST_SECANT = 0.01f;
 
@@ -145,16 +143,12 @@ final class ChangepointHypothesis {
 
     /**
      * A copy to forecast by. Readings of one moment fit a step as well as a slope that has just begun, however steep. So until readings
-     * have measured its pace, a slope goes on past the last of them for only twice as long as they have watched it. Where readings
-     * keep to no period, sentinels soon test a slope, and this holds only if many have come in one burst.
+     * have measured its pace, a slope goes on past the last of them for only twice as long as they have watched it.
      */
-    ChangepointHypothesis asWatchedUntil(long readMillis, boolean periodic, float newWeight) {
+    ChangepointHypothesis asWatchedUntil(long readMillis, float newWeight) {
         ChangepointHypothesis copy = copy(newWeight);
-        if (!isSloping() || readMillis <= turnMillis() || Maths.square(last().size()) >= 9 * last().variance()) {
-            return copy;
-        }
-        long watchedMillis = Math.max(0, readMillis - turnMillis() - UNSEEN_START_MILLIS);
-        if (periodic || (confirmations >= ShiftResponse.CONFIRMATIONS && watchedMillis < BURST_MILLIS)) {
+        if (isSloping() && readMillis > turnMillis() && Maths.square(last().size()) < 9 * last().variance()) {
+            long watchedMillis = Math.max(0, readMillis - turnMillis() - UNSEEN_START_MILLIS);
             copy.moves = moves.clone();
             copy.moves[moves.length - 1] = last().endingAt(readMillis + 2 * watchedMillis);
         }

@@ -114,8 +114,12 @@ record Outlook(
                     .findFirst()
                     .orElse(null);
             if (twin == null) {
+                float weight = hypothesis.weight / sum;
+                // Where readings keep to no period, sentinels soon test a new slope.
                 hypotheses.add(
-                        hypothesis.asWatchedUntil(belief.readMillis(), periodMillis > 0, hypothesis.weight / sum));
+                        periodMillis > 0
+                                ? hypothesis.asWatchedUntil(belief.readMillis(), weight)
+                                : hypothesis.copy(weight));
             } else {
                 twin.weight += hypothesis.weight / sum;
             }

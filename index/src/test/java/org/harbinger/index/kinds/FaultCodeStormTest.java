@@ -49,12 +49,16 @@ class FaultCodeStormTest {
 
     @Test
     void shouldPredictNoMatchOnceTheirValueIsAFaultCode() {
+        declareTheirCode();
+
+        assertThat(predictedMatches()).isZero();
+    }
+
+    private void declareTheirCode() {
         Kind withCode = new Kind(TestCluster.KIND, "bikes", Kind.BIKE_DOCK.family(), 0, 1000, null, List.of(888.0));
 
         cluster.await(cluster.admin().putKind(withCode));
         cluster.runSeconds(2);
-
-        assertThat(predictedMatches()).isZero();
     }
 
     @Test
@@ -66,7 +70,9 @@ class FaultCodeStormTest {
             cluster.runSeconds(1);
         }
 
-        shouldPredictNoMatchOnceTheirValueIsAFaultCode();
+        declareTheirCode();
+
+        assertThat(predictedMatches()).isZero();
     }
 
     @Test
