@@ -46,5 +46,9 @@ Remembering message ids, as the CoAP standard asks, looked like the whole cure f
 ## What is still not seen
 
 - A sensor that got `reports` and an arm after its last backup, if its gateway's endpoint has changed too.
-- An endpoint that changed after the backup, and changed back. Several arms that were abandoned since the backup count as one.
+- Several arms that were abandoned since the backup count as one.
 - An address translator that changes its mapping under an arm.
+
+A restore now [abandons one arm of every sensor with `reports`](bugs/restore-forgets-arm-of-later-gateway.md). In each case above, the device is silent until its value crosses, confirms any cancel, and reports to an address where nobody listens.
+So servers and gateways see exactly what they would with no such arm, and only a reserve that every sensor keeps could cover it. One arm would take 5 reads an hour from all of them, and leave none for a share of 5.
+Nothing bounds how many arms a translator or a lost history has left, and six take the whole budget. No reserve covers those two cases.

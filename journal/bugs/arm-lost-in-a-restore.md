@@ -8,4 +8,4 @@
 
 **Fix.** A backup has `liabilities.arm_endpoint`. A sensor with `reports` and no endpoint on record is taken to hold an arm that is out of reach. See [the design](../proof-that-an-arm-ended.md).
 
-**Test.** `ArmReserveTest.throughARestoreAndANewKey`, `throughARestoreThatKnowsOnlyTheArmsBudget` and `BackupFilesTest.whatArmsHaveLeftASensorWithGoesThroughABackup`. `aRestoreBehindTheSameEndpointCostsNothing` bounds the cost.
+**Test.** `ArmReserveTest.throughARestoreAndANewKey`, `throughARestoreThatKnowsOnlyTheArmsBudget` and `BackupFilesTest.whatArmsHaveLeftASensorWithGoesThroughABackup`. `aRestoreBehindTheSameEndpointKeepsBackOneArmsReport` bounds the cost.

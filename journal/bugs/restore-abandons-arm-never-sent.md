@@ -10,4 +10,6 @@ An independent check found it on real processes, and `lab/bugs/budget/restore_ab
 
 **Cause:** a backup cannot say "never armed". ArmBudgets.presume gives such a sensor Origin.ANY_BOOT, which no cancel can match, so ArmBudgets.closed abandons it. The sensor might have been armed after the backup, so the cure may be to say so in the manual.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**What was tried.** The backup was made to name the gateway's boot. If that boot still ran after the restore, and had used one endpoint, no arm was abandoned. That worked in the simulation, and was taken out again.
+It is unsafe: since the backup the sensor may have been [armed through another gateway](restore-forgets-arm-of-later-gateway.md). The backup, the first gateway's memory and the device's answer to a cancel are then all as in this script.
+So a rule that passes this script allows a 31st contact there. The script is expected to fail.

@@ -27,3 +27,8 @@ One of the tester's two scripts was run again, for 1,000 s: the four offenders w
 The 8 kept them through a backup of that backup's cluster too, but lost their debts if they were registered before the restore, as said above. Contacts were not watched for an hour, and abandoned arms were not tried.
 
 **Cost.** A field in a sensor's state. The debt counts from the restore, however old the backup is, and a sensor with such an arm is unread for 61 minutes.
+
+## A sensor that was registered first
+
+It now inherits the backup's liabilities too (`LostLedgers.inherit`): the greater debt, the greater count of abandoned arms, the mark of an offender, and the backup's arm unless the cluster has one on record.
+Adding the counts would charge again at each repeat of a restore. `ArmReserveTest.throughARestoreOfASensorThatIsRegisteredAlready` and `aSensorThatIsRegisteredAlreadyTakesABackupsLiabilitiesOnce` hold this.

@@ -1,6 +1,7 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
@@ -143,6 +144,16 @@ public record BackedUp(
         return untilMillis > knownMillis ? untilMillis : 0;
     }
 
+    /** Its liabilities, unless the sensor as it is registered {@code now} has them all. */
+    Optional<Carried> owedBeyond(Registry.Registered now) {
+        if (!LostLedgers.addsTo(liabilities, now.liabilities(), now.sensor().reports())) {
+            return Optional.empty();
+        }
+        Carried.Builder owed = Carried.newBuilder();
+        LostLedgers.add(liabilities, owed, Registrations.intentFor(sensor).getSensor());
+        return Optional.of(owed.build());
+    }
+
     private static Point placeOf(Sensor sensor) {
         return Point.newBuilder().setLat(sensor.lat()).setLon(sensor.lon()).build();
     }
@@ -185,6 +196,9 @@ public record BackedUp(
         long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
         LostLedgers.add(liabilities, carried, intent.getSensor());
+        if (!left.getReporting().hasOrigin()) {
+            LostLedgers.doubtEndpoint(carried, intent.getSensor());
+        }
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()
                     .setValue(reading.value())

@@ -42,6 +42,7 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
+import org.harbinger.index.shard.wire.Carried;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -540,11 +541,13 @@ final class SensorWriter {
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);
         Sensor completed = Assumptions.completed(found, present.sensor(), saved.sensor());
-        if (untilMillis == 0 && completed.equals(present.sensor())) {
+        Optional<Carried> owed = saved.owedBeyond(present);
+        if (untilMillis == 0 && owed.isEmpty() && completed.equals(present.sensor())) {
             return Plan.of(found, null, HeapRoom.NONE);
         }
         Intent.Builder intent = Registrations.intentFor(completed).toBuilder();
         intent.getSensorBuilder().setElsewhereUntilMs(untilMillis);
+        owed.ifPresent(intent.getSensorBuilder()::setOwed);
         return new Plan(
                 Outcome.of(new Saved(Change.UNCHANGED, found.row().getEpoch() + 1L)), intent.build(), HeapRoom.LASTING);
     }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.metadata.SharedGateways;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
@@ -81,8 +82,12 @@ final class GatewayLinks {
         return news;
     }
 
+    /** A gateway gives each report to whoever watches. So one that another cluster may be using is left alone. */
     void watch(Watch watch, long nowMillis) {
-        byId.values().forEach(link -> link.watch(watch, nowMillis));
+        Topology metadata = topology.get();
+        byId.values().stream()
+                .filter(link -> !SharedGateways.includes(link.id(), metadata))
+                .forEach(link -> link.watch(watch, nowMillis));
     }
 
     GatewayLink to(String gateway, long nowMillis) {

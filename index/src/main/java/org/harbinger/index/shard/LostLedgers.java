@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Sensor;
+import org.harbinger.core.arm.Origin;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -62,6 +63,8 @@ public final class LostLedgers {
         boolean stray = !origin.getGateway().isEmpty() && !origin.getGateway().equals(sensor.getGateway());
         boolean outOfReach = ArmRows.showsAnArm(sensor.getCarried())
                 && (stray || (origin.getEndpoint() == 0 && !sensor.getReports()));
+        boolean assumedAnyway = sensor.getReports() && origin.getEndpoint() != 0;
+        long boot = assumedAnyway ? 0 : origin.getUnplacedBoot();
         return new Liabilities(
                 lowered ? origin.getBudget() : 0,
                 reporting.getAbandonedArms() + (outOfReach ? 1 : 0),
@@ -70,9 +73,7 @@ public final class LostLedgers {
                         ? Math.clamp(Math.ceilDiv(debtMillis, 1_000), 0, Liabilities.MAX_DEBT_SECONDS)
                         : 0,
                 stray || origin.getEndpoint() == 0 ? null : Long.toHexString(origin.getEndpoint()),
-                stray || outOfReach || origin.getUnplacedBoot() == 0
-                        ? null
-                        : Long.toHexString(origin.getUnplacedBoot()));
+                stray || outOfReach || boot == 0 ? null : Long.toHexString(boot));
     }
 
     /** An arm for a greater budget may have been probed since the backup, and each such probe can cost a quiet hour. */
@@ -106,6 +107,43 @@ public final class LostLedgers {
             }
         }
         carried.setDebtMs(debtMillis);
+    }
+
+    /** A sensor that reports may have been armed through any gateway since its backup, so no cancel frees all of its budget. */
+    public static void doubtEndpoint(Carried.Builder carried, Registration sensor) {
+        if (sensor.getReports() && carried.getReporting().getOrigin().getEndpoint() != 0) {
+            carried.getReportingBuilder().getOriginBuilder().setUnplacedBoot(Origin.ANY_BOOT);
+        }
+    }
+
+    /** Whether a backup shows more than this cluster knows of a sensor. */
+    public static boolean addsTo(Liabilities saved, Liabilities known, boolean reports) {
+        return saved.abandonedArms() > known.abandonedArms()
+                || saved.debtSeconds() > known.debtSeconds()
+                || (reports && saved.offender() && !known.offender())
+                || (tellsOfAnArm(saved) && !tellsOfAnArm(known));
+    }
+
+    private static boolean tellsOfAnArm(Liabilities owed) {
+        return owed.armEndpoint() != null || owed.armBoot() != null || owed.armBudget() != 0;
+    }
+
+    /** Adds what a backup shows to a sensor that is registered. An arm that this cluster has on record stands for the backup's. */
+    static void inherit(ShardState state, int slot, Carried owed, long change) {
+        SensorTable table = state.table;
+        Reporting saved = owed.getReporting();
+        Origin known = state.arms.origin(slot);
+        Reporting.Builder merged = ArmRows.read(table, state.arms, slot);
+        merged.setAbandonedArms(Math.max(known.abandonedArms(), saved.getAbandonedArms()))
+                .setOffender(merged.getOffender() || (saved.getOffender() && table.has(slot, SensorTable.REPORTS)));
+        if (saved.hasOrigin() && !known.showsAnArm() && !merged.hasArm()) {
+            merged.setOrigin(saved.getOrigin()).setMayHoldArm(true);
+        }
+        ArmRows.write(merged.build(), table, state.arms, slot);
+        if (owed.getDebtMs()
+                > state.rows().registration(slot, false).getCarried().getDebtMs()) {
+            state.owe(slot, owed.getDebtMs(), change);
+        }
     }
 
     private static long fromHex(@Nullable String digits) {

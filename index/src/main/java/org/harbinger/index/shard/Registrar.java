@@ -213,6 +213,9 @@ final class Registrar {
     }
 
     private void spendIfShared(Registration row) {
+        if (state.saferRules && row.hasOwed()) {
+            LostLedgers.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
+        }
         if (row.getRestsAnHour()) {
             LostLedgers.restDevice(state, table.slotOf(row.getId()), change);
         }

@@ -86,12 +86,79 @@ class ArmReserveTest {
         assertThatABusyHourLeavesRoomForAReport();
     }
 
-    @Test
-    void aRestoreBehindTheSameEndpointCostsNothing() {
-        arm();
-        restoreAnew(backup());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void throughARestoreFromBeforeItWasArmedElsewhere(boolean armedBefore) {
+        if (armedBefore) {
+            arm();
+        } else {
+            cluster.await(cluster.registry().put(sensor.withReports(true)));
+        }
+        BackedUp saved = backup();
+        restartGatewayAt(3);
+        for (int step = 0; step < 900 && dock.arms() < (armedBefore ? 2 : 1); step++) {
+            demandFor(10);
+        }
 
-        assertThatTheWholeBudgetComesBack();
+        restoreAnew(saved);
+        restartGatewayAt(1);
+
+        assertThatABusyHourLeavesRoomForAReport();
+    }
+
+    @Test
+    void aRestoreBehindTheSameEndpointKeepsBackOneArmsReport() {
+        arm();
+
+        restoreAnew(backup());
+        runABusyHour();
+
+        assertThat(dock.reports).isZero();
+        assertThat(dock.mostInAnHour()).isBetween(24L, 25L);
+    }
+
+    @Test
+    void throughARestoreOfASensorThatIsRegisteredAlready() {
+        arm();
+
+        NewCluster.restore(cluster, List.of(backup()), sensor);
+        restartGatewayAt(3);
+
+        assertThatABusyHourLeavesRoomForAReport();
+    }
+
+    @Test
+    void aSensorThatIsRegisteredAlreadyTakesABackupsLiabilitiesOnce() {
+        Sensor reporting = sensor.withReports(true);
+        Liabilities owed = new Liabilities(0, 2, true, 5_000);
+        List<BackedUp> saved = List.of(new BackedUp(
+                reporting, null, 0, false, ByteString.EMPTY, false, owed, LocationEpoch.getDefaultInstance()));
+
+        NewCluster.restore(cluster, saved, reporting);
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(saved));
+
+        assertThat(backup().liabilities().abandonedArms()).isEqualTo(2);
+        assertThat(backup().liabilities().offender()).isTrue();
+        assertThat(backup().liabilities().debtSeconds()).isBetween(4_900, 5_000);
+    }
+
+    @Test
+    void aGatewayThatARestoreHasPausedKeepsItsReportsForTheOtherCluster() {
+        arm();
+        cluster.runSeconds(1_400);
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, true))));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().markRestore(false));
+        cluster.runSeconds(200);
+
+        dock.restless = true;
+        cluster.runSeconds(1_500);
+
+        assertThat(dock.reports).isPositive();
+        assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isEqualTo(7);
     }
 
     @Test

@@ -2,6 +2,7 @@ package org.harbinger.index.budget;
 
 import java.util.List;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Sensor;
 import org.harbinger.index.Founding;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
@@ -10,13 +11,15 @@ import org.harbinger.index.directory.BackedUp;
 final class NewCluster {
     private NewCluster() {}
 
-    static void restore(TestCluster cluster, List<BackedUp> backup) {
+    static void restore(TestCluster cluster, List<BackedUp> backup, Sensor... registeredFirst) {
         cluster.machine("s0").crash();
         cluster.machine("s0").disk().wipe();
         cluster.start("s0");
         cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
         cluster.settle();
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
+        List.of(registeredFirst)
+                .forEach(sensor -> cluster.await(cluster.registry().put(sensor)));
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
         cluster.await(cluster.admin().restoreSensors(backup));

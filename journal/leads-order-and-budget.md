@@ -1,0 +1,21 @@
+# Leads on the order of readings and on the budget
+
+| Lead | Outcome |
+|---|---|
+| A late answer backdates a small move. | It holds under cluster version 9: `ReadingOrderTest.aLateAnswerDoesNotBackdateASmallMove`. |
+| A leader can drop the entry that undates its shard. | True by the code, and not reproduced. `DateWatch` now keeps a finding until an entry has been proposed, and takes it back if that fails. It has no test of its own. |
+| A deleted gateway that is put again as paused is read through. | [Fixed](bugs/gateway-put-again-paused.md) |
+| A gateway that only pushed is not paused after a recovery. | [Fixed](bugs/first-address-not-paused.md) |
+| A registered sensor gets none of a backup's liabilities. | [Fixed](bugs/restore-forgets-arms-past.md#a-sensor-that-was-registered-first) |
+| A restore knows no arm made since its backup. | [Fixed for one arm of a sensor with `reports`](bugs/restore-forgets-arm-of-later-gateway.md) |
+| An address translator changes under an arm, or several arms were abandoned since a backup. | [Nothing can show them](proof-that-an-arm-ended.md#what-is-still-not-seen). |
+
+## Not run
+
+- A watch showed an older reading than a search of the same millisecond.
+- Undating skips a sensor that is moving, or is being split off.
+- A gateway starts with its clock behind, a step hides part of a suspend, or a restart forgets a loss of track.
+- A CoAP message id recurs after a step of the gateway's clock.
+- A forced recovery gives a shard an older share of a device, and nobody pays for a report just after a move.
+- A change of a gateway's endpoint abandons an arm that never existed.
+- 5,000 queries cost twice the contacts of 50, `usage` is above the devices' count, and a former gateway reads after its cancel.
