@@ -8,4 +8,4 @@
 
 **Fix.** They do not watch one that a restore or a recovery has paused, since another cluster may be using it. One that the operator has paused is watched as before.
 
-**Test.** `ArmReserveTest.aGatewayThatARestoreHasPausedKeepsItsReportsForTheOtherCluster`.
+**Test.** Only the script. A simulated case with one cluster passed without the fix too, and was not kept.

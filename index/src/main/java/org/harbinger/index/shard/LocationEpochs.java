@@ -54,7 +54,9 @@ public final class LocationEpochs {
         if (carried.hasNewest()) {
             left.setNewest(carried.getNewest());
             if (carried.getPushed().getLastMs() != 0) {
-                left.getPushedBuilder().setLastMs(carried.getPushed().getLastMs());
+                left.getPushedBuilder()
+                        .setLastMs(carried.getPushed().getLastMs())
+                        .setAsOfMs(carried.getPushed().getAsOfMs());
             }
         }
         LocationEpoch stay = current(carried);

@@ -63,7 +63,8 @@ public final class LostLedgers {
         boolean stray = !origin.getGateway().isEmpty() && !origin.getGateway().equals(sensor.getGateway());
         boolean outOfReach = ArmRows.showsAnArm(sensor.getCarried())
                 && (stray || (origin.getEndpoint() == 0 && !sensor.getReports()));
-        boolean assumedAnyway = sensor.getReports() && origin.getEndpoint() != 0;
+        boolean assumedAnyway =
+                sensor.getReports() && origin.getEndpoint() != 0 && origin.getUnplacedBoot() == Origin.ANY_BOOT;
         long boot = assumedAnyway ? 0 : origin.getUnplacedBoot();
         return new Liabilities(
                 lowered ? origin.getBudget() : 0,
@@ -111,7 +112,8 @@ public final class LostLedgers {
 
     /** A sensor that reports may have been armed through any gateway since its backup, so no cancel frees all of its budget. */
     public static void doubtEndpoint(Carried.Builder carried, Registration sensor) {
-        if (sensor.getReports() && carried.getReporting().getOrigin().getEndpoint() != 0) {
+        ArmOrigin origin = carried.getReporting().getOrigin();
+        if (sensor.getReports() && origin.getEndpoint() != 0 && origin.getUnplacedBoot() == 0) {
             carried.getReportingBuilder().getOriginBuilder().setUnplacedBoot(Origin.ANY_BOOT);
         }
     }

@@ -14,6 +14,7 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.protocol.Relay;
+import org.harbinger.protocol.wire.Arm;
 import org.harbinger.runtime.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,9 +97,17 @@ class ArmReserveTest {
         }
         BackedUp saved = backup();
         restartGatewayAt(3);
-        for (int step = 0; step < 900 && dock.arms() < (armedBefore ? 2 : 1); step++) {
-            demandFor(10);
-        }
+        dock.radio(3)
+                .transmit(
+                        "d",
+                        1,
+                        Arm.newBuilder()
+                                .addEdges(5)
+                                .setGapMs(300_000)
+                                .setBurst(3)
+                                .build(),
+                        _ -> {});
+        assertThat(dock.arms()).isEqualTo(armedBefore ? 2 : 1);
 
         restoreAnew(saved);
         restartGatewayAt(1);
@@ -142,23 +151,6 @@ class ArmReserveTest {
         assertThat(backup().liabilities().abandonedArms()).isEqualTo(2);
         assertThat(backup().liabilities().offender()).isTrue();
         assertThat(backup().liabilities().debtSeconds()).isBetween(4_900, 5_000);
-    }
-
-    @Test
-    void aGatewayThatARestoreHasPausedKeepsItsReportsForTheOtherCluster() {
-        arm();
-        cluster.runSeconds(1_400);
-        cluster.await(cluster.admin().markRestore(true));
-        cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, true))));
-        cluster.await(cluster.admin().beginRestore(0));
-        cluster.await(cluster.admin().markRestore(false));
-        cluster.runSeconds(200);
-
-        dock.restless = true;
-        cluster.runSeconds(1_500);
-
-        assertThat(dock.reports).isPositive();
-        assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isEqualTo(7);
     }
 
     @Test

@@ -44,7 +44,7 @@ class EveryFieldTest {
               reading { value: 7 seq: 88 taken_at_ms: LATELY }
               stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER
                 visited { lat: 51.50003 lon: -0.12 } }
-              pushed { numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 }
+              pushed { as_of_ms: LATELY numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 }
               reporting { may_hold_arm: true offender: true abandoned_arms: 1
                 origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
               newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }
@@ -56,7 +56,7 @@ class EveryFieldTest {
 
     /** Notes for a shard as it places a sensor, which it does not store. */
     private static final String NOTES = "was_shared heeds_floor elsewhere_until_ms rests_an_hour is_new carried.place"
-            + " carried.ledger_lost carried.missing_epoch";
+            + " carried.ledger_lost carried.missing_epoch owed";
 
     /** What cannot be planted: placing a sensor clears it, or it lasts only while a contact or an arm is under way. */
     private static final String PASSING =
