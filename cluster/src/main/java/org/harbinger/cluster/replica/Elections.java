@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A leader whose frames queue up is never silent, and yet confirms no read in time. Followers that find so agree by a
  * pre-vote, and once they are a quorum one takes over as if it had been asked to. Until then they go on following.
+ *
+ * <p>A vote waits for two disks, which may take any time, so no timer ends an election. Only a pre-vote does, even for the
+ * candidate, and a replica takes no part in one until its own vote is durable and sent.
  */
 final class Elections {
     /** Between the turns of voters that would otherwise stand at the same instant, and split the vote. */
@@ -41,7 +44,7 @@ final class Elections {
 
     private @Nullable CandidateState tallied;
 
-    /** Who has found the present leader late too. */
+    /** Who has found the present leader late too, or would vote for this candidate in another term. */
     private final Set<Seat> seconders = new HashSet<>();
 
     Elections(Replica replica) {
@@ -51,14 +54,40 @@ final class Elections {
 
     void send(Seat to, Envelope.Builder vote) {
         boolean preVote = vote.hasCandidacy() && vote.getCandidacy().getPreVote();
-        if (!preVote || mayStand()) {
+        if (vote.hasBallot() && vote.getBallot().getPreVote()) {
+            if (replica.store.isVoteDurable()) {
+                replica.send(to, vote);
+            }
+        } else if (!preVote || mayStand()) {
             replica.sendWhenDurable(to, vote);
+            announceSlowCandidacy(to);
+        }
+    }
+
+    /** Where all disks are slow, each voter would stand before it had heard of another's candidacy, and split every vote. */
+    private void announceSlowCandidacy(Seat to) {
+        if (isStoringCandidacy()
+                && replica.server.log().isSlow()
+                && !replica.server.log().isStalled()) {
+            replica.send(to, replica.envelope().setAboutToStand(true));
+        }
+    }
+
+    private boolean isStoringCandidacy() {
+        return replica.core.state.role() == RaftRole.CANDIDATE && !replica.store.isVoteDurable();
+    }
+
+    /** Voters with quick disks do not wait, since they may be able to elect one of their own first. */
+    void onAboutToStand(int term) {
+        if (term > replica.core.state.term() && replica.server.log().isSlow()) {
+            quietUntilNanos = replica.server.nowNanos() + RaftCore.ELECTION_TICKS * ReplicaLane.TICK_NANOS;
         }
     }
 
     private boolean mayStand() {
         return replica.gate.isOpen()
                 && replica.isVoter()
+                && replica.store.isVoteDurable()
                 && !replica.server.log().isStalled()
                 && replica.server.nowNanos() - quietUntilNanos >= 0;
     }
@@ -72,8 +101,15 @@ final class Elections {
         }
     }
 
-    /** Asks the other followers whether they find the leader late too. Call on each tick. */
     void tick() {
+        if (isStoringCandidacy()) {
+            replica.core.otherVoters().forEach(this::announceSlowCandidacy);
+        } else if (replica.core.state.role() != RaftRole.CANDIDATE) {
+            askWhetherLeaderIsLate();
+        }
+    }
+
+    private void askWhetherLeaderIsLate() {
         Seat leader = lateLeader();
         if (leader == null) {
             seconders.clear();
@@ -81,10 +117,18 @@ final class Elections {
         }
         replica.server.rounds().slowServers.note(leader.server());
         if (isOnlySlowVoter(leader)) {
-            Candidacy.Builder candidacy =
-                    Candidacy.newBuilder().setPreVote(true).setLast(replica.core.last());
-            othersThan(leader).forEach(voter -> send(voter, ofNextTerm().setCandidacy(candidacy)));
+            othersThan(leader).forEach(this::askForPreVote);
         }
+    }
+
+    /** A candidate asks for pre-votes, and goes on counting the ballots of its term until a quorum has granted one. */
+    void askWhetherLost() {
+        seconders.clear();
+        replica.core.otherVoters().forEach(this::askForPreVote);
+    }
+
+    private void askForPreVote(Seat voter) {
+        send(voter, ofNextTerm().setCandidacy(Candidacy.newBuilder().setPreVote(true).setLast(replica.core.last())));
     }
 
     private boolean supportsAgainstLateLeader(Seat candidate, Envelope in) {
@@ -136,6 +180,11 @@ final class Elections {
             if (isQuorumWith(seconders)) {
                 onSupport(Messages.takeOver(
                         late, replica.address(late, replica.envelope().setTakeOver(replica.core.last()))));
+            }
+        } else if (seconded && replica.core.state.role() == RaftRole.CANDIDATE) {
+            seconders.add(voter);
+            if (isQuorumWith(seconders) && mayStand()) {
+                replica.core.node.toCandidate(true);
             }
         } else if (in.getBallot().getGranted()) {
             tally(voter, in);

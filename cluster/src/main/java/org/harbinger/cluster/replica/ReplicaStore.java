@@ -38,6 +38,7 @@ final class ReplicaStore implements RaftStore {
     private long tailBytes;
     private long lastTicket = SharedLog.RECOVERED;
     private long checkpointTicket;
+    private long voteTicket;
 
     ReplicaStore(Replica replica, Checkpoint checkpoint) {
         this.replica = replica;
@@ -92,6 +93,11 @@ final class ReplicaStore implements RaftStore {
     /** Asks the log, since the lane hears of the disk only while some task waits for it. */
     boolean isDurable() {
         return lastTicket <= replica.server.log().durableTicket();
+    }
+
+    /** Whether the last vote is durable, be it for another or for this replica itself. */
+    boolean isVoteDurable() {
+        return replica.lane.isDurable(voteTicket);
     }
 
     Checkpoint contents() {
@@ -212,6 +218,10 @@ final class ReplicaStore implements RaftStore {
     public void persistAndFlushTerm(RaftTermPersistentState term) {
         ReplicaState.Builder next = state.toBuilder().setTerm(term.getTerm()).clearVotedFor();
         save(term.getVotedFor() instanceof Seat candidate ? next.setVotedFor(candidate.toMember()) : next);
+        if (term.getVotedFor() != null) {
+            voteTicket = lastTicket;
+            whenDurable(() -> {}); // The lane hears of the disk only while some task waits for it.
+        }
     }
 
     @Override

@@ -41,8 +41,10 @@ public final class SharedLog {
     private static final long BACKLOG_BYTES = 128 << 20;
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** A write that takes longer counts as failed until it ends. No election outlasts such a disk anyway. */
+    /** A write that takes longer counts as failed until it ends. */
     private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long SLOW_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A write that is under way. */
     private record Attempt(long beganNanos, AtomicBoolean reported) {}
@@ -75,6 +77,7 @@ public final class SharedLog {
     private volatile long durableTicket;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean stalled;
+    private volatile boolean wasSlow;
     private volatile @Nullable Attempt attempt;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
@@ -133,6 +136,16 @@ public final class SharedLog {
     /** Whether the last write failed, as it does on a full disk, or hangs. */
     public boolean isStalled() {
         return stalled || isHung();
+    }
+
+    /** Whether the last write took over half a second, or the present one has. */
+    public boolean isSlow() {
+        return wasSlow || isAttemptSlow();
+    }
+
+    private boolean isAttemptSlow() {
+        Attempt current = attempt;
+        return current != null && host.clock().monotonicNanos() - current.beganNanos > SLOW_NANOS;
     }
 
     private boolean isHung() {
@@ -248,6 +261,7 @@ public final class SharedLog {
     private void written(LogBlock block, SyncMark mark) {
         synchronized (writer) {
             stalled = false;
+            wasSlow = isAttemptSlow();
             attempt = null;
             marks.noteDurable(mark);
             long sizeBytes = blocks.durableBytes() + marks.durableBytes();

@@ -113,6 +113,17 @@ final class Heartbeats {
                 && !last.heartbeat().getDiskFull();
     }
 
+    /** Whether {@code heir} can be elected without waiting for a slow disk. Its group serves nothing until it is. */
+    boolean canBeElectedQuickly(String heir, List<String> voters) {
+        List<String> quick = voters.stream().filter(this::hasQuickDisk).toList();
+        return quick.contains(heir) && 2 * quick.size() > voters.size();
+    }
+
+    private boolean hasQuickDisk(String server) {
+        Heard last = heard.get(server);
+        return last != null && !last.heartbeat().getDiskSlow();
+    }
+
     boolean isAlive(String server) {
         return heard.containsKey(server) && silenceNanos(server) < FRESH_NANOS;
     }

@@ -159,7 +159,8 @@ public final class Reporter {
                 .setVersion(rpc.versions().inUse())
                 .setOldestVersion(rpc.versions().spoken().oldest())
                 .setNewestVersion(rpc.versions().spoken().newest())
-                .setDiskFull(replicas.isDiskFull());
+                .setDiskSlow(replicas.isDiskSlow())
+.setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat

@@ -1,0 +1,33 @@
+package org.harbinger.index.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("fast")
+class SlowDiskLeadersTest {
+    private final TestCluster cluster = new TestCluster(1, 3);
+
+    @Test
+    void shouldGiveLeadsBackToAServerOnlyOnceItsDiskIsQuick() {
+        cluster.settle();
+        String slow = cluster.running().getLast();
+        cluster.machine(slow).crash();
+        cluster.runSeconds(2);
+        cluster.machine(slow).disk().slow(Duration.ofMillis(1_500));
+        cluster.start(slow);
+
+        for (int second = 0; second < 180; second += 5) {
+            cluster.runSeconds(5);
+            assertThat(cluster.status().groups()).noneMatch(group -> slow.equals(group.leader()));
+        }
+
+        cluster.machine(slow).disk().slow(Duration.ofMillis(2));
+        cluster.register(10);
+        cluster.runSeconds(30);
+        assertThat(cluster.status().groups()).anyMatch(group -> slow.equals(group.leader()));
+    }
+}
