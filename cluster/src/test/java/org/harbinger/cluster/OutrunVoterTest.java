@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of four takes ten writes a second while its voter d is drained. Each fsync of b takes up to 8 s. */
 @Tag("fast")
@@ -30,9 +29,6 @@ class OutrunVoterTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a change of members waits for a voter that never catches up: journal/bugs/outrun-voter.md",
-            withExceptions = AssertionError.class)
     void theDrainEndsIfTheSlowVoterFallsBehind() {
         assertDrainsBesideWritesOf(20_000);
     }

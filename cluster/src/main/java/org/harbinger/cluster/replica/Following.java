@@ -27,6 +27,11 @@ final class Following {
     private volatile boolean needsSnapshot;
     private String damagedFile = "";
 
+    /** The last answer to an append, which may still be waiting for the disk. */
+    private int acceptedTerm;
+
+    private long acceptedIndex;
+
     Following(Replica replica) {
         this.replica = replica;
     }
@@ -84,6 +89,8 @@ final class Following {
 
     void accept(Seat leader, long lastIndex, long flow) {
         needsSnapshot = false;
+        acceptedTerm = replica.core.state.term();
+        acceptedIndex = lastIndex;
         Accepted.Builder accepted =
                 Accepted.newBuilder().setLastIndex(lastIndex).setFlow(flow).setGated(!replica.gate.isOpen());
         reply(leader, replica.envelope().setAccepted(accepted));
@@ -112,6 +119,11 @@ final class Following {
 
     private void sayAlive(Seat leader) {
         Alive.Builder alive = Alive.newBuilder().setFetchingSnapshot(fetching).setDamagedFile(damagedFile);
+        if (acceptedTerm == replica.core.state.term()
+                && !replica.store.isDurable()
+                && replica.server.log().hasRoomInBlock()) {
+            alive.setQueuedIndex(acceptedIndex);
+        }
         replica.send(leader, replica.envelope().setAlive(alive));
     }
 

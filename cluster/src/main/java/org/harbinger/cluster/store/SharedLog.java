@@ -164,6 +164,11 @@ public final class SharedLog {
         return isStalled() || queuedBytes.get() > BACKLOG_BYTES;
     }
 
+    /** Whether the next block has room for more than is queued. */
+    public boolean hasRoomInBlock() {
+        return !isStalled() && queuedBytes.get() < BLOCK_BYTES;
+    }
+
     /** Stops writing. What is still queued was never acknowledged, and is dropped. */
     public void close() {
         synchronized (writer) {
