@@ -5,7 +5,6 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All three voters lose power. Only a has the last entry, which was never acknowledged. */
 @Tag("fast")
@@ -30,9 +29,6 @@ class FullDiskAmongThreeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only the longest log may lead, and it cannot store a vote: journal/bugs/full-disk-among-three.md",
-            withExceptions = AssertionError.class)
     void aLeaderIsElectedIfThatDiskIsFull() {
         cluster.machine("a").disk().setFull(true);
 

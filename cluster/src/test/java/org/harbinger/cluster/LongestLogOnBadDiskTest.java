@@ -46,7 +46,7 @@ class LongestLogOnBadDiskTest {
     }
 
     @Test
-    void twoOfThreeWaitForItSinceOneOfThemMayHaveForgottenAWrite() {
+    void twoOfThreeCopyItsEntriesSinceOneOfThemMayHaveForgottenAWrite() {
         RegisterCluster cluster = new RegisterCluster(3);
         cluster.create(GROUP, "a", "b", "c");
         cluster.write("a", GROUP, 7);
@@ -59,9 +59,50 @@ class LongestLogOnBadDiskTest {
         cluster.machine("a").disk().setFull(true);
         cluster.names.forEach(cluster::boot);
 
+        assertThat(cluster.read("b", GROUP)).isEqualTo(8);
+        assertThat(cluster.read("c", GROUP)).isEqualTo(8);
+
+        cluster.machine("a").disk().setFull(false);
+        cluster.place("b", GROUP, "a", "b", "c");
+        assertThat(cluster.read("a", GROUP)).isEqualTo(8);
+    }
+
+    @Test
+    void itsEntriesReplaceThoseOfAnEarlierLeader() {
+        RegisterCluster cluster = new RegisterCluster(3);
+        cluster.create(GROUP, "c", "a", "b");
+        cluster.write("c", GROUP, 7);
+        List.of("a", "b").forEach(name -> cluster.link("c", name, false));
+        var _ = cluster.replica("c", GROUP).propose(Register.write(6, 0));
+        cluster.write("a", GROUP, 8);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.crash("a", "b", "c");
+        List.of("a", "b").forEach(name -> cluster.link("c", name, true));
+        cluster.machine("b").disk().wipe();
+        cluster.machine("a").disk().setFull(true);
+        cluster.names.forEach(cluster::boot);
+
+        assertThat(cluster.read("c", GROUP)).isEqualTo(8);
+    }
+
+    @Test
+    void twoOfThreeWaitIfOnlyItsSnapshotHasWhatTheyLack() {
+        RegisterCluster cluster = new RegisterCluster(3);
+        cluster.create(GROUP, "a", "b", "c");
+        SimDisk.Image old = cluster.machine("b").disk().copy();
+        cluster.crash("c");
+        for (int value = 1; value <= 100; value++) {
+            cluster.write("a", GROUP, value);
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.crash("a", "b");
+        cluster.machine("b").disk().restore(old);
+        cluster.machine("a").disk().setFull(true);
+        cluster.names.forEach(cluster::boot);
+
         cluster.assertStuck(GROUP);
 
         cluster.machine("a").disk().setFull(false);
-        assertThat(cluster.read("b", GROUP)).isEqualTo(8);
+        assertThat(cluster.read("b", GROUP)).isEqualTo(100);
     }
 }
