@@ -1,11 +1,13 @@
-# With three copies, a full disk with the longest log blocks the election (open)
+# With three copies, a full disk with the longest log blocks the election
 
 **Found** while fixing [full-disk-blocks-restart](full-disk-blocks-restart.md), whose fix covers four and five copies.
 
-**How it shows.** All three voters lose power. One alone has a last entry, which was never acknowledged, and its disk is full when they start. The group elects no leader until that disk has room. Nothing is lost.
+**How it showed.** All three voters lose power. One alone has a last entry, which was never acknowledged, and its disk is full when they start. The group elects no leader until that disk has room. Nothing is lost.
 
-**Cause.** The longest log cannot lead, since it cannot store its vote. The other two cannot go on without it: for all they know, one of them acknowledged that entry and then returned on an old disk. `LongestLogOnBadDiskTest` has that story, and requires the wait.
+**Cause.** The longest log cannot lead, since it cannot store its vote. The other two cannot go on without it: for all they know, one of them acknowledged that entry and then returned on an old disk. `LongestLogOnBadDiskTest` has that story.
 
-**Not fixed.** The full server would have to send its entries without leading. That is [a new protocol](../one-bad-disk.md), and was not built.
+**Fix.** A voter that is short of its bar copies the entries from the full server, passes its gate and is elected. [One bad disk](../one-bad-disk.md#copying-entries-without-a-leader) says why that is safe.
 
-**Test.** `FullDiskAmongThreeTest.aLeaderIsElectedIfThatDiskIsFull` is expected to fail: there is no leader after 30 s. The same case with room on the disk passes.
+**What remains.** No snapshot is copied. If both others are behind the full server's snapshot, which takes an old or lost disk as well, the group still waits for room. Nothing is lost.
+
+**Tests.** `FullDiskAmongThreeTest.aLeaderIsElectedIfThatDiskIsFull`, and the three-server cases of `LongestLogOnBadDiskTest`.

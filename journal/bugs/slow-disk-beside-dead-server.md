@@ -1,11 +1,16 @@
-# When a server dies while another's disk is slow, groups go without a leader for half a minute or more (open)
+# When a server dies while another's disk is slow, groups go without a leader for half a minute or more
 
-An independent check found it on real processes, and `lab/bugs/replication/slow_disk_beside_dead_server.py` shows it. The cause comes from reading the code.
+**Found** by an independent check, on real processes. The same check once saw no leader for 90 s after a power cut in a drain beside a slow disk.
 
-**Promises:** P115 and P118 (docs/operating/copies-and-zones.md: three servers survive the loss of one by themselves).
+**How it showed.** Three servers. The fsyncs of s2 take 1.5 s, and s3 is killed. Some groups had no leader 40 s later. In the simulation, with fsyncs of up to 8 s, some had none after six minutes.
 
-**Steps:** three servers. The fsyncs of s2 take 1.5 s (a shim that needs `cc`; FSYNC_MS), far from the 10 s at which a disk counts as failing. s3 is killed. Expected: s1 and s2 elect leaders after a few fsyncs (the script allows 40 s). Got: some groups stay without one. `status` does not name the slow disk. With --control no disk is slow.
+**Cause.** There were three, and the log's second fsync for each block made each worse.
 
-Likely cause: Elections.send sends a candidacy and a ballot only once they are durable. That takes longer than RaftCore.ELECTION_TICKS, which never grows, so a ballot mostly arrives after its candidate has given up that term.
+1. A candidate gave up its term after at most 6.4 s, and a voter asked for a new term as soon as it had voted. A ballot that waits for up to four fsyncs then came too late.
+2. Where all disks were slow, every voter stood before it had heard of another's candidacy.
+3. Once a group had a leader, the controller moved the lead for balance, which cost a second slow election.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** Only a pre-vote ends an election, and a replica takes no part in one until its vote is durable. A slow candidate announces itself. The controller moves no lead whose election would wait for a slow disk.
+[One bad disk](../one-bad-disk.md#elections-beside-a-slow-disk) has the options and numbers.
+
+**Tests.** `SlowVoteTest`, `SlowDiskLeadersTest` and `lab/bugs/replication/slow_disk_beside_dead_server.py`.

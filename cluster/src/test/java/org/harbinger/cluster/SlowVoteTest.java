@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Ten groups need the vote of b, whose disk is slow, but too quick to count as hung. */
 @Tag("fast")
 class SlowVoteTest {
-    private static final List<Long> GROUPS = LongStream.rangeClosed(1, 10).boxed().toList();
+    private static final List<Long> GROUPS =
+            LongStream.rangeClosed(1, 10).boxed().toList();
 
     /** A record waits for the block before its own, and each block takes two fsyncs. */
     private static final int SYNCS_PER_RECORD = 4;
@@ -44,9 +45,12 @@ class SlowVoteTest {
     void aPowerCutInADrainEndsThoughTheSlowDiskHasTheLongestLog(int servers, int syncMillis) {
         RegisterCluster cluster = create(servers, 1);
         List<String> staying = cluster.names.subList(0, servers - 1);
-        GROUPS.forEach(group -> cluster.await(cluster.on("a").moveLeader(group, staying, "b", RegisterCluster.PATIENCE)));
+        GROUPS.forEach(
+                group -> cluster.await(cluster.on("a").moveLeader(group, staying, "b", RegisterCluster.PATIENCE)));
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        cluster.names.stream().filter(name -> !name.equals("b")).forEach(name -> cluster.machine(name).losePower());
+        cluster.names.stream()
+                .filter(name -> !name.equals("b"))
+                .forEach(name -> cluster.machine(name).losePower());
         GROUPS.forEach(group -> {
             var _ = cluster.on("b").place(group, staying, staying, RegisterCluster.PATIENCE);
         });
@@ -68,12 +72,10 @@ class SlowVoteTest {
     }
 
     private static void assertLedWithin(RegisterCluster cluster, int records, int syncMillis) {
-        Duration limit = Duration.ofMillis((long) records * SYNCS_PER_RECORD * syncMillis).plusSeconds(1);
-        long t0 = cluster.simulation.nowNanos(); //M
+        Duration limit = Duration.ofMillis((long) records * SYNCS_PER_RECORD * syncMillis)
+                .plusSeconds(1);
         boolean led = cluster.simulation.runUntil(
                 () -> GROUPS.stream().allMatch(group -> cluster.leader(group).isPresent()), limit);
-        cluster.simulation.runUntil(() -> GROUPS.stream().allMatch(group -> cluster.leader(group).isPresent()), Duration.ofSeconds(300)); //M
-        System.out.println("MEASURE " + records + " " + cluster.names.size() + " " + syncMillis + " " + led + " " + (cluster.simulation.nowNanos() - t0) / 1e9); //M
         assertThat(led).as(cluster::toString).isTrue();
     }
 }

@@ -34,6 +34,11 @@ final class Elections {
     private static final int TURNS_AFTER_START = 3;
     private static final int HEARD_TICKS = 2;
 
+    /** A vote waits for up to four fsyncs, so past this it can outlast a turn. */
+    private static final long SLOW_SYNC_NANOS = TURN_NANOS / 4;
+
+    private static final int MUCH_SLOWER = 8;
+
     private final Replica replica;
     private long quietUntilNanos;
     private @Nullable Seat successor;
@@ -66,10 +71,11 @@ final class Elections {
 
     /** Where all disks are slow, each voter would stand before it had heard of another's candidacy, and split every vote. */
     private void announceSlowCandidacy(Seat to) {
+        long syncNanos = replica.server.log().syncNanos();
         if (isStoringCandidacy()
-                && replica.server.log().isSlow()
+                && syncNanos > SLOW_SYNC_NANOS
                 && !replica.server.log().isStalled()) {
-            replica.send(to, replica.envelope().setAboutToStand(true));
+            replica.send(to, replica.envelope().setAboutToStand(syncNanos));
         }
     }
 
@@ -77,9 +83,10 @@ final class Elections {
         return replica.core.state.role() == RaftRole.CANDIDATE && !replica.store.isVoteDurable();
     }
 
-    /** Voters with quick disks do not wait, since they may be able to elect one of their own first. */
-    void onAboutToStand(int term) {
-        if (term > replica.core.state.term() && replica.server.log().isSlow()) {
+    /** Voters with much quicker disks do not wait, since they may be able to elect one of their own first. */
+    void onAboutToStand(Envelope in) {
+        if (in.getTerm() > replica.core.state.term()
+                && in.getAboutToStand() < MUCH_SLOWER * replica.server.log().syncNanos()) {
             quietUntilNanos = replica.server.nowNanos() + RaftCore.ELECTION_TICKS * ReplicaLane.TICK_NANOS;
         }
     }
@@ -128,7 +135,10 @@ final class Elections {
     }
 
     private void askForPreVote(Seat voter) {
-        send(voter, ofNextTerm().setCandidacy(Candidacy.newBuilder().setPreVote(true).setLast(replica.core.last())));
+        send(
+                voter,
+                ofNextTerm()
+                        .setCandidacy(Candidacy.newBuilder().setPreVote(true).setLast(replica.core.last())));
     }
 
     private boolean supportsAgainstLateLeader(Seat candidate, Envelope in) {

@@ -1,10 +1,10 @@
 package org.harbinger.cluster.replica;
 
 import java.util.List;
-import org.harbinger.cluster.wire.AskEntries;
-import org.harbinger.cluster.wire.Append;
-import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.store.Checkpoints;
+import org.harbinger.cluster.wire.Append;
+import org.harbinger.cluster.wire.AskEntries;
+import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.Position;
 

@@ -44,8 +44,6 @@ public final class SharedLog {
     /** A write that takes longer counts as failed until it ends. */
     private static final long HUNG_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final long SLOW_NANOS = Duration.ofMillis(500).toNanos();
-
     /** A write that is under way. */
     private record Attempt(long beganNanos, AtomicBoolean reported) {}
 
@@ -77,7 +75,7 @@ public final class SharedLog {
     private volatile long durableTicket;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean stalled;
-    private volatile boolean wasSlow;
+    private volatile long lastSyncNanos;
     private volatile @Nullable Attempt attempt;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
@@ -138,14 +136,14 @@ public final class SharedLog {
         return stalled || isHung();
     }
 
-    /** Whether the last write took over half a second, or the present one has. */
-    public boolean isSlow() {
-        return wasSlow || isAttemptSlow();
+    /** How long the last fsync took, or the present one has if that is longer. */
+    public long syncNanos() {
+        return Math.max(lastSyncNanos, attemptNanos());
     }
 
-    private boolean isAttemptSlow() {
+    private long attemptNanos() {
         Attempt current = attempt;
-        return current != null && host.clock().monotonicNanos() - current.beganNanos > SLOW_NANOS;
+        return current == null ? 0 : host.clock().monotonicNanos() - current.beganNanos;
     }
 
     private boolean isHung() {
@@ -266,7 +264,7 @@ public final class SharedLog {
     private void written(LogBlock block, SyncMark mark) {
         synchronized (writer) {
             stalled = false;
-            wasSlow = isAttemptSlow();
+            lastSyncNanos = attemptNanos();
             attempt = null;
             marks.noteDurable(mark);
             long sizeBytes = blocks.durableBytes() + marks.durableBytes();

@@ -160,7 +160,7 @@ public final class Reporter {
                 .setOldestVersion(rpc.versions().spoken().oldest())
                 .setNewestVersion(rpc.versions().spoken().newest())
                 .setDiskSlow(replicas.isDiskSlow())
-.setDiskFull(replicas.isDiskFull());
+                .setDiskFull(replicas.isDiskFull());
         Map<Long, Rates> newRates = new HashMap<>();
         long nowNanos = clock.monotonicNanos();
         heartbeat
