@@ -2,13 +2,16 @@ package org.harbinger.index.directory;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
@@ -205,10 +208,8 @@ final class PushWriter {
         List<String> ids = pushes.stream().map(one -> one.push.getId()).toList();
         return Futures.attempt(() -> directory.rows(ids, RetryDeadline.ofSharedStep(host, TRY_NANOS)))
                 .handle((rows, failure) -> {
-                    if (failure != null
-                            && Futures.cause(failure) instanceof ClusterException cause
-                            && cause.reason() == ClusterException.Reason.NO_MAJORITY) {
-                        pushes.forEach(one -> one.verdict.completeExceptionally(cause));
+                    if (failure != null && lacksMajority(failure)) {
+                        pushes.forEach(one -> one.verdict.completeExceptionally(Futures.cause(failure)));
                         return List.of();
                     }
                     if (failure != null) {
@@ -241,14 +242,41 @@ final class PushWriter {
                         TreeMap::new,
                         Collectors.toList()));
         byShard.forEach((group, offered) -> {
-            List<Addressed> all = group == 0 ? offered : refuseUnfitBooleans(offered, topology);
-            for (int from = 0; from < all.size(); from += PushQueues.ENTRY_PUSHES) {
-                List<Addressed> batch = all.subList(from, Math.min(all.size(), from + PushQueues.ENTRY_PUSHES));
-                var _ = Futures.attempt(() -> group == 0 ? homeless(batch, topology) : send(group, batch, topology))
-                        .whenComplete((verdicts, failure) -> settle(batch, verdicts, failure));
+            if (group == 0) {
+                byChange(offered, topology).forEach(alike -> inBatches(alike, batch -> homeless(batch, topology)));
+            } else {
+                inBatches(refuseUnfitBooleans(offered, topology), batch -> send(group, batch, topology));
             }
         });
         return byShard.size();
+    }
+
+    private static void inBatches(
+            List<Addressed> all, Function<List<Addressed>, CompletableFuture<List<Optional<Verdict>>>> step) {
+        for (int from = 0; from < all.size(); from += PushQueues.ENTRY_PUSHES) {
+            List<Addressed> batch = all.subList(from, Math.min(all.size(), from + PushQueues.ENTRY_PUSHES));
+            var _ = Futures.attempt(() -> step.apply(batch))
+                    .whenComplete((verdicts, failure) -> settle(batch, verdicts, failure));
+        }
+    }
+
+    /** Sorts pushes by the shards that their sensors leave and join, so that a shard which is stuck fails only its own. */
+    private static Collection<List<Addressed>> byChange(List<Addressed> pushes, Topology topology) {
+        return pushes.stream()
+                .collect(Collectors.groupingBy(
+                        one -> List.of(
+                                one.row.hasHome() ? ShardCalls.ownerOf(one.row.getHome(), topology) : 0,
+                                one.row.getIntent().hasTarget()
+                                        ? ShardCalls.ownerOf(one.row.getIntent().getTarget(), topology)
+                                        : 0),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .values();
+    }
+
+    private static boolean lacksMajority(Throwable failure) {
+        return Futures.cause(failure) instanceof ClusterException cause
+                && cause.reason() == ClusterException.Reason.NO_MAJORITY;
     }
 
     /** Gives the other pushes. */
@@ -307,7 +335,10 @@ final class PushWriter {
                 .toList();
         return changing.isEmpty()
                 ? CompletableFuture.completedFuture(verdicts)
-                : handover.finish(changing, new RetryDeadline(host, TRY_NANOS)).handle((_, _) -> verdicts);
+                : handover.finish(changing, RetryDeadline.ofSharedStep(host, TRY_NANOS))
+                        .exceptionallyCompose(failure ->
+                                lacksMajority(failure) ? CompletableFuture.failedFuture(failure) : Futures.done())
+                        .thenApply(_ -> verdicts);
     }
 
     private static Refusal absenceOf(Row row, Topology topology, boolean isEmpty) {

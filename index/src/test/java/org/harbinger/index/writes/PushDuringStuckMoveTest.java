@@ -13,7 +13,6 @@ import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The docks' shard has lost its majority, and a river gauge is changed into a dock, which moves it there. */
 @Tag("fast")
@@ -44,11 +43,19 @@ class PushDuringStuckMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the push ignores why the move failed, and tries again: journal/bugs/push-held-by-stuck-move.md",
-            withExceptions = AssertionError.class)
     void shouldBeRefusedWithinTwoSeconds() {
         assertThat(waited).isLessThan(Duration.ofSeconds(2));
+    }
+
+    @Test
+    void shouldNotFailAnotherRequestsPushInTheSameWave() {
+        long now = cluster.sim.nowMillis();
+        var _ = cluster.registry().push(List.of(PushedReading.of(ID, 1, now)), "");
+        var _ = cluster.registry().push(List.of(PushedReading.of(ID, 1, now)), "");
+
+        var other = cluster.registry().push(List.of(PushedReading.of("unknown", 1, now)), "");
+
+        assertThat(cluster.await(other).refused()).hasSize(1);
     }
 
     /** Two of the shard's servers that share no other group that is in use. */
