@@ -61,10 +61,15 @@ with Skewed(3) as rig:
     time.sleep(12)
     leaders = until(lambda: (led := leaders_now()) and "s1" in led.values() and led, "s1 to lead a shard", 120)
     rig.must(
-        "POST", "/v1/sensors", [{**DOCK, "id": kind, "kind": kind, "gateway": "g", "reads_per_hour": 30} for kind in KINDS]
+        "POST",
+        "/v1/sensors",
+        [{**DOCK, "id": kind, "kind": kind, "gateway": "g", "reads_per_hour": 30} for kind in KINDS],
     )
     for n in 1, 3:
-        print(f"At {stamp()}, s{n} says", rig.must("GET", "/v1/search?kind=bike-dock&gte=1&mode=count", server=n)["sent_at"])
+        print(
+            f"At {stamp()}, s{n} says",
+            rig.must("GET", "/v1/search?kind=bike-dock&gte=1&mode=count", server=n)["sent_at"],
+        )
     faults = []
     for kind in KINDS:
         until(lambda: row(kind, "&confidence=1")["label"] == "verified-match", "a read")

@@ -128,6 +128,27 @@ class CallTest {
         assertThat(servers.stream().mapToInt(server -> server.asked).sum()).isBetween(200, 299);
     }
 
+    @Test
+    void shouldGoBackToServersThatHadNothingWhileItWaitsForASilentOne() {
+        servers.getLast().silent = true;
+        long readyNanos = nowNanos + 300 * MILLI;
+        new Asking(0) {
+            @Override
+            protected Runnable transmit(Attempt attempt) {
+                if (nowNanos >= readyNanos) {
+                    return super.transmit(attempt);
+                }
+                attempt.link().asked++;
+                attempt.link().answerIn(1, () -> attempt.lacked("not yet"));
+                return () -> {};
+            }
+        }.start(null);
+        runFor(6_000);
+
+        assertThat(tookMillis).singleElement().matches(millis -> millis < 1_300);
+        assertThat(servers.getFirst().asked).isLessThanOrEqualTo(4);
+    }
+
     private void schedule(long delayNanos, Runnable work) {
         tasks.add(new Task(nowNanos + delayNanos, order++, work));
     }

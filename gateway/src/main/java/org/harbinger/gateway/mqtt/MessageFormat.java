@@ -88,8 +88,11 @@ public enum MessageFormat {
                 this == CHIRPSTACK ? JsonValues.unixMillis(message.at(timePaths.getLast())) : OptionalLong.empty();
         return receivedMillis.isEmpty()
                 ? null
-                : new UplinkTimes.Uplink(timeOf(message).orElseThrow(), receivedMillis.getAsLong(), (long)
-                        JsonValues.number(message.path("fCnt")));
+                : new UplinkTimes.Uplink(
+                        timeOf(message).orElseThrow(),
+                        receivedMillis.getAsLong(),
+                        JsonValues.id(message.path("devAddr")),
+                        (long) JsonValues.number(message.path("fCnt")));
     }
 
     /** The payload, with each object of the wrapper that a path leads into, unless the payload has a member of that name. */

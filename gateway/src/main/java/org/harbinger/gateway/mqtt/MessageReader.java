@@ -118,6 +118,7 @@ public final class MessageReader {
                 samples.add(
                         uplink != null
                                         && uplink.isLate()
+                                        && !uplinkTimes.isSurelyOvertaken(quantity.sensor, uplink)
                                         && sample.sentMillis.equals(sentMillis)
                                         && sample.ageMillis == 0
                                 ? new Sample(sample.sensor, sample.value, sentMillis, 0, uplink.receivedMillis())

@@ -13,13 +13,20 @@ import org.slf4j.LoggerFactory;
 final class UplinkTimes {
     private static final Logger LOG = LoggerFactory.getLogger(UplinkTimes.class);
 
-    /** About 30 MB. */
+    /** About 40 MB. */
     private static final int MOST_SENSORS = 200_000;
 
     private static final long USUAL_DELAY_MILLIS = 5_000;
 
-    /** {@code frame} is the device's count of its uplinks, or 0. */
-    record Uplink(long heardMillis, long receivedMillis, long frame) {
+    /** A device listens for this long after each uplink. */
+    private static final long SHORTEST_FRAME_MILLIS = 2_000;
+
+    /** {@code frame} is the device's count of its uplinks since it joined at {@code address}, or 0. */
+    record Uplink(long heardMillis, long receivedMillis, String address, long frame) {
+        private boolean continues(Uplink last) {
+            return address.equals(last.address) && frame >= last.frame;
+        }
+
         boolean isLate() {
             return receivedMillis - heardMillis > USUAL_DELAY_MILLIS;
         }
@@ -27,6 +34,14 @@ final class UplinkTimes {
 
     private final SequencedMap<String, Uplink> newest = new LinkedHashMap<>();
     private long late;
+
+    /** Whether it comes too soon after another for its count to have begun again, and does not continue that one's. */
+    synchronized boolean isSurelyOvertaken(String sensor, Uplink uplink) {
+        Uplink last = newest.get(sensor);
+        return last != null
+                && !uplink.continues(last)
+                && uplink.frame > (uplink.receivedMillis - last.heardMillis) / SHORTEST_FRAME_MILLIS;
+    }
 
     /** The earliest time at which it can have been sent. */
     synchronized long dateMillis(String sensor, Uplink uplink) {
@@ -42,11 +57,11 @@ final class UplinkTimes {
                     ? Math.max(uplink.heardMillis, last.heardMillis)
                     : uplink.heardMillis;
         }
-        long dateMillis = last != null && uplink.frame >= last.frame
+        long dateMillis = last != null && uplink.continues(last)
                 ? Math.max(uplink.heardMillis, last.heardMillis + 1)
                 : uplink.heardMillis;
         if (last == null || dateMillis > last.heardMillis) {
-            newest.putLast(sensor, new Uplink(dateMillis, uplink.receivedMillis, uplink.frame));
+            newest.putLast(sensor, new Uplink(dateMillis, uplink.receivedMillis, uplink.address, uplink.frame));
         }
         if (newest.size() > MOST_SENSORS) {
             newest.pollFirstEntry();

@@ -19,9 +19,14 @@ final class UnfinalizedCluster implements Uploader.Destination {
 
     private final Uploader.Destination cluster;
     private final SequencedMap<String, Sent> lastSent = new LinkedHashMap<>();
+    private long mostMovedMillis = MOST_MOVED_MILLIS;
 
     UnfinalizedCluster(Uploader.Destination cluster) {
         this.cluster = cluster;
+    }
+
+    synchronized void keepDatesToTheSecond() {
+        mostMovedMillis = 999;
     }
 
     @Override
@@ -40,7 +45,7 @@ final class UnfinalizedCluster implements Uploader.Destination {
         long dateMillis = reading.takenAtMillis();
         if (last != null && last.reading.asOf(0).equals(reading.asOf(0))) {
             dateMillis = last.dateMillis;
-        } else if (last != null && last.dateMillis - dateMillis <= MOST_MOVED_MILLIS) {
+        } else if (last != null && last.dateMillis - dateMillis <= mostMovedMillis) {
             dateMillis = Math.max(dateMillis, last.dateMillis + 1);
         }
         lastSent.putLast(reading.id(), new Sent(reading, dateMillis));

@@ -63,11 +63,7 @@ class MessageReaderTest {
     @ParameterizedTest
     @CsvSource({"5, 1", "3, -1740000"})
     void anUplinkThroughASlowClockIsNoOlderThanTheFrameBeforeIt(int frame, long afterMillis) {
-        MessageReader reader = new MessageReader(
-                MessageFormat.CHIRPSTACK,
-                List.of(new TopicPattern("#")),
-                JsonPointer.compile("/deviceInfo/devEui"),
-                device -> List.of(new Quantity(device, ReplyFormat.parse("/level", "", "", "", false))));
+        MessageReader reader = chirpStackReader();
         String slow = CHIRPSTACK
                 .replace("08:00:00.000123", "07:31:00")
                 .replace("08:00:00.200", "08:01:00")
@@ -85,6 +81,29 @@ class MessageReaderTest {
         }
         assertThat(reader.read(message("any", CHIRPSTACK), problems::add))
                 .containsExactly(new Sample("0101", 1.3, EIGHT, 0));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a1, 399", "b2, 500"})
+    void anUplinkThatWasSurelyHeldBackClaimsNoLaterTime(String address, int frame) {
+        MessageReader reader = chirpStackReader();
+        String held = CHIRPSTACK
+                .replace("08:00:00.000123", "07:58:00")
+                .replace("08:00:00.200", "08:01:00")
+                .replace("'fCnt': 4", "'devAddr': '" + address + "', 'fCnt': " + frame);
+        String later = CHIRPSTACK.replace("'fCnt': 4", "'devAddr': 'a1', 'fCnt': 400");
+        assertThat(reader.read(message("any", later), problems::add)).hasSize(1);
+
+        assertThat(reader.read(message("any", held), problems::add))
+                .containsExactly(new Sample("0101", 1.3, OptionalLong.of(SetClock.START_MILLIS - 120_000), 0));
+    }
+
+    private static MessageReader chirpStackReader() {
+        return new MessageReader(
+                MessageFormat.CHIRPSTACK,
+                List.of(new TopicPattern("#")),
+                JsonPointer.compile("/deviceInfo/devEui"),
+                device -> List.of(new Quantity(device, ReplyFormat.parse("/level", "", "", "", false))));
     }
 
     @Test
