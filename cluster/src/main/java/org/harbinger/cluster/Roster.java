@@ -38,9 +38,6 @@ public interface Roster {
         /** Whether a recovery rested on a token that had been replaced, or on folders that no longer belonged to the cluster. */
         boolean isVoid(Fork recovery);
 
-        /** Whether the operator's token has changed since this fork, which is no recovery. */
-        boolean hasReplacedTokenSince(Fork fork);
-
         /** The other servers from which a recovery could force the metadata, its voters first. */
         List<Holder> possibleSurvivors();
 

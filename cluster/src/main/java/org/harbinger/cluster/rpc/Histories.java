@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Histories {
     private static final Logger LOG = LoggerFactory.getLogger(Histories.class);
-    private static final String WRITTEN_OFF =
-            "A forced recovery has written {} off, so it joins again as an empty server";
 
     private final ServerIdentity identity;
     private final String self;
@@ -107,11 +105,6 @@ final class Histories {
                 return true;
             }
         }
-        if (theirs.isEmpty() && holdsName && isUnlistedRecovery(frame, own, knowledge)) {
-            LOG.warn(WRITTEN_OFF, self);
-            epochs.setAsideFor(frame.getToWrittenOff(), History.getDefaultInstance());
-            return false;
-        }
         boolean isLeftBehind = ownBranch.leavingBehind(sender, frame.getEpoch(), frame.getVotesAlone()) != null;
         if (theirBranch.isEmpty()
                 && !notice.getDisputes()
@@ -126,17 +119,9 @@ final class Histories {
         return false;
     }
 
-    /** A survivor that was away when the upgrade was finalized lacks the first fork, and its recovery adds none. */
-    private boolean isUnlistedRecovery(Frame frame, List<Fork> own, Knowledge knowledge) {
-        return frame.getToWrittenOff() > identity.epoch()
-                && own.stream().noneMatch(fork -> fork.hasForcing() || knowledge.hasReplacedTokenSince(fork))
-                && !knowledge.hasRemoved(frame.getFrom())
-                && epochs.writtenOffAt(frame.getFrom()) <= own.getFirst().getEpoch();
-    }
-
     private void giveWay(Fork missed, Frame frame) {
         if (missed.hasForcing()) {
-            LOG.warn(WRITTEN_OFF, self);
+            LOG.warn("A forced recovery has written {} off, so it joins again as an empty server", self);
         } else {
             LOG.error(
                     "This data folder is a copy from when {} was alone, and {} has later data. It is set aside, with any"

@@ -33,10 +33,7 @@ public final class Forks {
     }
 
     public static ClusterEntry.Builder withSecondVoter(ClusterEntry cluster, long randomId) {
-        Fork.Builder fork = Fork.newBuilder()
-                .setId(randomId | 1)
-                .setEpoch(cluster.getEpoch())
-                .setTokenHash(cluster.getOperatorTokenHash());
+        Fork.Builder fork = Fork.newBuilder().setId(randomId | 1).setEpoch(cluster.getEpoch());
         return cluster.toBuilder()
                 .setHistory(of(cluster).toBuilder().addForks(fork).build().toByteString());
     }

@@ -48,11 +48,6 @@ record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch) im
     }
 
     @Override
-    public boolean hasReplacedTokenSince(Fork fork) {
-        return !metadata.topology().operatorTokenHash().equals(fork.getTokenHash());
-    }
-
-    @Override
     public List<Holder> possibleSurvivors() {
         Topology known = metadata.topology();
         List<String> voters = known.membersOf(Topology.METADATA_GROUP);
