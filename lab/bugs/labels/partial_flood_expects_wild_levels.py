@@ -27,7 +27,9 @@ def false_matches(rig, seed):
     for back in range(40):
         for n, id in enumerate(ids):
             flooded = back == 0 and (CONTROL or place(n)["lon"] > -0.165)
-            readings.append((id, round(calm[n] + dice.gauss(0, 0.01) + flooded, 3), now - 95 - PERIOD * back - n * 0.03))
+            readings.append(
+                (id, round(calm[n] + dice.gauss(0, 0.01) + flooded, 3), now - 95 - PERIOD * back - n * 0.03)
+            )
     replay(rig, readings, 30)
     matches = [id for id, row in search(rig, f"kind={kind}&gte=3").items() if row["label"] == "predicted-match"]
     if matches:

@@ -116,6 +116,7 @@ class OperatorCommandsTest {
             String url = environment.put("HARBINGER_URL", other.url);
             environment.put("HARBINGER_TOKEN", other.token);
             run(0, "restore pushed.gz");
+            run(0, "keys restore pushed.gz bridge");
             assertThat(run(0, "keys")).containsPattern("bridge +0\\.0 +feed");
             assertThat(other.operator.sensor("p2").join().reading().value()).isEqualTo(1);
             environment.put("HARBINGER_URL", url);

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /** Reaches real devices. Each transmission is one request, on a virtual thread of its own. */
 public final class DeviceRadio implements Radio, AutoCloseable {
+    /** How far apart two replies may date one sample, by a rounded age and their own delays. */
+    private static final long SAMPLE_DATES_SPREAD_MILLIS = 2_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
 
     /** HTTP reaches no arm that a device took over CoAP, whose endpoints are odd. */
@@ -154,7 +157,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         } else if (reply.result() == Result.RESULT_OUT_OF_SERVICE && cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
             // A fault with no time holds as of the answer. One beside a stored sample began just after that, at the
             // earliest.
-            long agoMillis = ageMillis == Payload.UNKNOWN_AGE_MILLIS ? cachedMillis : Math.max(0, ageMillis - 1);
+            long agoMillis = ageMillis == Payload.UNKNOWN_AGE_MILLIS
+                    ? cachedMillis
+                    : Math.max(0, ageMillis - SAMPLE_DATES_SPREAD_MILLIS);
             siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - agoMillis));
         }
     }

@@ -12,12 +12,14 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpMessage;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -91,7 +93,7 @@ final class HttpLink implements DeviceLink {
                         channel.pipeline()
                                 .addLast(
                                         new HttpClientCodec(lenient, false, false),
-                                        new HttpObjectAggregator(MAX_BODY_BYTES),
+                                        new Aggregator(),
                                         new Exchange(device, sentMillis, answer));
                     }
                 })
@@ -148,7 +150,8 @@ final class HttpLink implements DeviceLink {
             ByteBuf body = response.content();
             if (body.isReadable()
                     && isPartOfNumber(body.getByte(body.writerIndex() - 1))
-                    && context.channel().isActive()) {
+                    && context.channel().isActive()
+                    && !context.pipeline().get(Aggregator.class).isChunked) {
                 context.pipeline().remove(HttpClientCodec.class); // It hands on the bytes that it has left.
                 context.executor()
                         .schedule(() -> answer.complete(received), SURPLUS_WAIT_MILLIS, TimeUnit.MILLISECONDS);
@@ -235,6 +238,21 @@ final class HttpLink implements DeviceLink {
                             ? Optional.of(Answer.flawed("the reply has over " + MAX_BODY_BYTES + " bytes"))
                             : received);
             context.close();
+        }
+    }
+
+    /** Notes how a body was framed, which the whole reply no longer shows. */
+    private static final class Aggregator extends HttpObjectAggregator {
+        private boolean isChunked;
+
+        Aggregator() {
+            super(MAX_BODY_BYTES);
+        }
+
+        @Override
+        protected FullHttpMessage beginAggregation(HttpMessage start, ByteBuf content) throws Exception {
+            isChunked = HttpUtil.isTransferEncodingChunked(start);
+            return super.beginAggregation(start, content);
         }
     }
 }

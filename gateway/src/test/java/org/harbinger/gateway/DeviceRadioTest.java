@@ -232,6 +232,13 @@ class DeviceRadioTest {
     }
 
     @Test
+    void aChunkedNumberMayEndTwice() throws Exception {
+        String reply = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n7\r\n0\r\n\r\n0\r\n\r\n";
+
+        assertThat(readHttpBytes(reply, false)).isEqualTo(Reply.fresh(7));
+    }
+
+    @Test
     void aRowWithAnothersUrlIsNotCalledUnlisted() throws IOException {
         URI url = URI.create("http://127.0.0.1/bikes");
         try (DeviceRadio radio = radio(Map.of("a", url, "b", url), Duration.ofSeconds(4))) {

@@ -152,7 +152,7 @@ final class PushWriter {
                 .setId(reading.id())
                 .setTakenAtMs(reading.takenAtMillis())
                 .setAheadMs((int) Math.max(0, reading.takenAtMillis() - nowMillis))
-                .setAsOfMs(Math.min(reading.asOfMillis(), Math.max(reading.takenAtMillis(), nowMillis)))
+                .setAsOfMs(Math.min(reading.asOfMillis(), nowMillis + EvidenceAge.SKEW_MILLIS))
                 .setGateway(gateway);
         return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
     }

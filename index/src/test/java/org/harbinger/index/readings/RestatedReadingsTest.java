@@ -102,6 +102,15 @@ class RestatedReadingsTest {
         }
     }
 
+    @Test
+    void aRepeatUndoesNoCorrectionFromAClockThatIsAhead() {
+        PushedReading first = said("d", 20, 900, 1_003);
+        push(first, said("d", 0, 900, 1_004));
+        push(first);
+
+        assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isZero();
+    }
+
     private void place(String id, double lat) {
         cluster.await(cluster.registry().put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
     }
