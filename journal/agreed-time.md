@@ -48,6 +48,10 @@ Only the last was built; the others fell to the cases named.
 
 ## What no rule can reach
 
-Take three servers. One is dead, the other two reboot together, and one of them comes up with a clock that has never been wrong before. "This one is 120 s ahead" and "that one is 120 s behind"
-give the same files and the same messages. After the 60 s the later time is taken, by which evidence is oldest. If that was the wrong one, the shards drop their dates when the third server returns.
+Take five servers. One is dead, the others reboot together, and two of them come up with clocks that have never been wrong before. "These two are 120 s ahead" and "those two are 120 s behind"
+give the same files and the same messages. After the 60 s the later time is taken, by which evidence is oldest. If that was the wrong one, the shards drop their dates when the fifth server returns.
 In the same way, a minority that boots with one new error, and hears nobody else for 60 s, goes by it.
+
+A guess must still give no wrong label. So a leader logs by how much its time may be ahead, and a push that differs from a read or report, and seems earlier by less than that, leaves its sensor unchecked.
+It was dropped before, which `WrongClockAtStartTest.shouldNotMatchAgainstALaterPushWhileTheTimeIsAGuess` showed. That covers a pair with one fast clock too.
+A move is still dated by the guess, so the pushes of that span after it are dropped, and its sensor is unchecked meanwhile.

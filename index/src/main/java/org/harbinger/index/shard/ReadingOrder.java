@@ -43,7 +43,7 @@ final class ReadingOrder {
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
         NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
-        Order order = known == null || askedSince ? Order.LATER : compare(seen, known);
+        Order order = known == null || askedSince ? Order.LATER : compare(state, seen, known);
         float value = (float) seen.value();
         if (known != null && order == Order.DISPUTED && isRoundedCopy(seen, known)) {
             // The push's figure is kept, since its repeats are compared with it.
@@ -74,12 +74,14 @@ final class ReadingOrder {
         return order;
     }
 
-    private static Order compare(Observation seen, NewestObservation known) {
+    private static Order compare(ShardState state, Observation seen, NewestObservation known) {
         if (followsInItsChannel(seen, known) || precedes(known.when(), seen.when())) {
             return Order.LATER;
         }
         if (precedes(seen.when(), known.when())) {
-            return !known.says(seen.value()) && skewMayHideLaterPush(seen, known) ? Order.DISPUTED : Order.EARLIER;
+            return !known.says(seen.value()) && skewMayHideLaterPush(state, seen, known)
+                    ? Order.DISPUTED
+                    : Order.EARLIER;
         }
         return known.says(seen.value()) ? Order.ALIKE : Order.DISPUTED;
     }
@@ -99,10 +101,13 @@ final class ReadingOrder {
     }
 
     /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
-    private static boolean skewMayHideLaterPush(Observation seen, NewestObservation known) {
+    private static boolean skewMayHideLaterPush(ShardState state, Observation seen, NewestObservation known) {
+        long guessedMillis = state.time.getClockError().getGuessedAheadMs();
+        boolean answered = known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED;
+        long aheadMillis = guessedMillis + (answered ? MOST_CLOCK_ERROR_MILLIS : 0);
         return seen.source() == Source.PUSHED
-                && (known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED)
-                && seen.when().latestMillis() > known.when().earliestMillis() - MOST_CLOCK_ERROR_MILLIS;
+                && known.source() != Source.HISTORY
+                && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */

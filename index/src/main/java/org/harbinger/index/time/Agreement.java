@@ -130,6 +130,12 @@ record Agreement(int others, List<Answer> answers) {
                 && answers.stream().allMatch(Answer::undecided);
     }
 
+    /** How far a time without a majority is ahead of the earliest that contends with it. */
+    long guessedAheadMillis(Vote own, Choice time) {
+        long earliest = lasting(own).mapToLong(Vote::lead).reduce(time.lead, Math::min);
+        return time.confirmed || isNear(earliest, time.lead) ? 0 : time.lead - earliest;
+    }
+
     private long latestLasting(Vote own) {
         return lasting(own).mapToLong(Vote::lead).max().orElse(own.lead);
     }

@@ -362,7 +362,9 @@ public final class ServerClock implements Clock {
                     time.lead() > own ? "behind" : "ahead of");
         }
         goesByOthers = !ownStands;
-        error = witnesses.errorOf(ownStands ? own : time.lead());
+        error = witnesses.errorOf(ownStands ? own : time.lead()).toBuilder()
+                .setGuessedAheadMs(others.guessedAheadMillis(vote, time))
+                .build();
         toMiddleMillis = witnesses.toMiddleMillis(ownStands ? own : time.lead());
         disputed = !time.confirmed() && others.anyDiffersFrom(own);
         // Only a pair can afford to ask so often.

@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.core.forecast.History;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.metadata.Topology;
@@ -145,6 +147,26 @@ class WrongClockAtStartTest {
             }
         }
         assertThat(clock.givesAges()).isTrue();
+    }
+
+    /** The fifth server is dead, so nothing says which two clocks the power cut has spoilt. */
+    @Test
+    void shouldNotMatchAgainstALaterPushWhileTheTimeIsAGuess() {
+        TestCluster cluster = new TestCluster(1, 5);
+        Sensor dock = cluster.register(1).getFirst();
+        cluster.settle();
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        List.of("s1", "s2").forEach(server -> cluster.machine(server).clock().jump(Duration.ofMinutes(2)));
+        List.of("s0", "s1", "s2", "s3").forEach(cluster::start);
+        cluster.runSeconds(70);
+        MetadataWaits.goOn(cluster);
+        cluster.runSeconds(5);
+        assertThat(cluster.demand(dock).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+        cluster.runSeconds(3);
+
+        cluster.await(cluster.registry().push(List.of(PushedReading.of(dock.id(), 0, cluster.sim.nowMillis())), ""));
+
+        assertThat(cluster.demand(dock).rows().label(0)).isEqualTo(Label.UNCHECKED);
     }
 
     @Test
