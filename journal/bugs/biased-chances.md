@@ -77,3 +77,6 @@ We did not measure those two changes apart. The test passes with its seed and it
 **Faint noise is not mended.** With 0.1 degrees the gap is still 0.04 to 0.09, mostly in the first minute. A reading is scored as an interval, which there is probably wider than the noise, so the mixture cannot see it.
 Narrowing the interval for early readings gave 0.04 and 0.08, and made the plain ramp 0.02 to 0.05 too low, so it was not kept.
 `OnsetTest.itAlsoComesTrueIfTheNoiseIsFaint` is expected to fail.
+
+A later attempt used 16 seeds. The mean gap is 0.051, and the test's seed is the worst of them, at 0.09. A fifth way, with half of the scatter there at once and the rest growing as on a ramp, gave 0.048 and 0.08.
+Letting the calibrator correct forecasts in full from an age of 20 s gave 0.055 and 0.09. Neither was kept.

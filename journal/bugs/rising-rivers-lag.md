@@ -49,3 +49,19 @@ The first look mended the calibrator. The second printed single unsure forecasts
 
 **Test.** `CalibratorTest`, `StormBudgetTest`, `ObservedShiftsTest` and `RampReadsTest`. `RisingRiversTest` is unchanged, and is still an expected failure at 0.031, where 0.03 is allowed. It judges only the middle bins of a small town's first minutes.
 With its 2,700 cases, chance alone gives a perfect forecaster about 0.02, so any change of the planner can tip it either way.
+
+## A third look, on many towns
+
+The test now asks it of twelve towns, of which four fail, with a mean of 0.031. Of 16 further towns eight fail, with a mean of 0.038 and a range from 0.017 to 0.071.
+Pooled over the towns, stated chances from 0.1 to 0.4 are still off by 0.02 to 0.03, all in one direction.
+
+We tried wider doubt, on a draft whose own mean was 0.037 over the twelve towns:
+
+| Change | Mean error | Towns over 0.03 |
+|---|--:|--:|
+| The draft alone | 0.037 | 8 |
+| The bell of a move is a fifth wider | 0.038 | 9 |
+| The quick calibration learns at a quarter of its rate | 0.037 | 7 |
+| A hedge of 5% near a move, in place of 1% | 0.041 | 10 |
+
+The slower calibration nearly removed the pooled bias, but not a single town's error, and it made [a storm's first minute](storm-first-minute.md) no better. None was kept.

@@ -7,3 +7,18 @@
 **What was tried.** Alerts between shards and earlier reads of sentinels help, but they are also most of the storm's peak of contacts, which is already over its target. [The second pass](../storm-second-pass.md) has the figures.
 
 **Test.** `StormCalibrationTest` is an expected failure, at 0.043 for a town of air monitors.
+
+## A third attempt, on twelve towns
+
+The test now asks it of twelve towns. Each row changes one thing, and was run once. The rows from the second on rest on a draft that also cut new slopes short.
+
+| Change | Mean error | Towns over 0.03 | Worst |
+|---|--:|--:|--:|
+| None | 0.018 | 2 | 0.043 |
+| The draft alone | 0.018 | 3 | 0.043 |
+| A hedge of 5% near a move, in place of 1% | 0.017 | 1 | 0.032 |
+| A move out of calm is ten times as likely | 0.025 | 3 | 0.105 |
+| Three readings confirm a move, in place of five | 0.018 | 1 | 0.039 |
+| The quick calibration learns at a quarter of its rate | 0.021 | 5 | 0.048 |
+
+None passes, and no mean differs by more than chance, so none was kept. The failing towns err in opposite directions, so no fixed correction serves them all.

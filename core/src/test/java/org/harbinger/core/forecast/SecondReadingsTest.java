@@ -47,6 +47,13 @@ class SecondReadingsTest {
     }
 
     @Test
+    void norIfTheyJitterByAFifth() {
+        jitter = 0.2;
+
+        theUnreadAreNotRejected(2, 3, 50, 100);
+    }
+
+    @Test
     void anOldLogEntryIsLearntAsOtherReplicasHaveLearntIt() {
         live(2);
 
