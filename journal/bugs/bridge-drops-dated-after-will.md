@@ -9,3 +9,6 @@
 **Fix.** The live connection sees both in order, and pushes the reading again, dated just after the will.
 
 **Test.** `MessageReaderTest.aTimeInWholeSecondsFollowsAnUndatedMessageOfThatSecond`.
+
+**It came back.** A fix in the shard, made at the same time, let the whole-second copy dispute the will. The bridge's second push then lay inside that dispute, and an independent check found the script failing again.
+A dispute between two pushes now ends with any push that has a later time. `RestatedReadingsTest.aLaterPushSettlesADisputeBetweenAWillAndAWholeSecond` fails without that.

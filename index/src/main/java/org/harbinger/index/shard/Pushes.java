@@ -209,6 +209,12 @@ final class Pushes {
         NewestObservation known = state.newest.get(slot);
         if (known != null && !known.says(value) && mayFollowLast(state, slot, push)) {
             ReadingOrder.admit(state, slot, observationIn(push, Source.MIXED, value, nowMillis));
+            if (known.source() == Source.PUSHED) {
+                // Both are pushes, so one with a later time still follows them.
+                NewestObservation both = requireNonNull(state.newest.get(slot));
+                state.newest.set(
+                        slot, new NewestObservation(Source.PUSHED, both.when(), both.value(), both.disputed()));
+            }
             return true;
         }
         if (known == null

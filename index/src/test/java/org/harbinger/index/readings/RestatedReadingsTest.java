@@ -111,6 +111,16 @@ class RestatedReadingsTest {
         assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isZero();
     }
 
+    @Test
+    void aLaterPushSettlesADisputeBetweenAWillAndAWholeSecond() {
+        long secondMillis = startMillis + 990_000;
+        push(PushedReading.outOfService("d", secondMillis + 200), PushedReading.of("d", 20, secondMillis));
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+
+        push(PushedReading.of("d", 20, secondMillis + 201).asOf(secondMillis + 201));
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
     private void place(String id, double lat) {
         cluster.await(cluster.registry().put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
     }
