@@ -130,6 +130,7 @@ def check_probes(history: History, verdict: Verdict, id: str, contacts: list[Con
                     not confirmed or history.was_lost(confirmed[-1].time, contact.time),
                     cancels,
                 )
+                check_cancel(history, verdict, contact)
             if (
                 last
                 and last.outcome == "reading"
@@ -144,6 +145,19 @@ def check_probes(history: History, verdict: Verdict, id: str, contacts: list[Con
                 )
             last = contact
         highest = max(highest, contact.seq)
+
+
+def check_cancel(history: History, verdict: Verdict, cancel: Contact) -> None:
+    """The log does not say what a probe carried. But a sensor that has heard a cancel sends no more reports there."""
+    if cancel.outcome in ("reading", "reply-lost"):
+        versions = history.sensors.during(cancel.sensor, cancel.time, FOREVER)
+        back = min((v.start for v in versions if v.value and v.value["gateway"] == cancel.gateway), default=FOREVER)
+        reports = [
+            c
+            for c in history.contacts[cancel.sensor]
+            if is_report(c) and c.gateway == cancel.gateway and cancel.time < c.time < back
+        ]
+        verdict.expect("P36", "each read through a former gateway ends the arm there", not reports, cancel, reports[:3])
 
 
 def check_reports(history: History, verdict: Verdict, id: str, reports: list[Contact]) -> None:
@@ -202,7 +216,7 @@ def check_withheld_confirmation(history: History, verdict: Verdict, probes: list
     for e in history.of("confirmation withheld"):
         early = [c for c in probes if e["t0"] < c.time < e["t1"]]
         verdict.expect(
-            "P61", "a new cluster reads no sensor until the old one is said to be stopped", not early, early[:3]
+            "P141", "a new cluster reads no sensor until the old one is said to be stopped", not early, early[:3]
         )
         hasty = [c for c in probes if e["t1"] <= c.time < e["t1"] + 2 * READ_GAP_MS]
         verdict.expect("P38", "no read for 260 s after the old cluster is said to be stopped", not hasty, hasty[:3])

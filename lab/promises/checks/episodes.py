@@ -1,9 +1,20 @@
-"""Checks the stages that each try one promise: a peak of traffic, a stalled reader, and a founder's return."""
+"""Checks the stages that each try one promise: a peak of traffic, a stalled reader, and servers that must wait."""
 
 import itertools
 
 from checks.history import History
 from checks.verdict import Verdict
+
+# By why a server must wait.
+WAITING = {
+    "a power cut": ("P52", "after a power cut, nothing is served while a metadata holder is absent"),
+    "it was given seeds": ("P107", "a lone server with silent seeds serves nothing until it is told to"),
+    "its first folder was put back": (
+        "P107",
+        "a founder on its first folder serves nothing while its seeds are silent",
+    ),
+    "it is empty and its seed is silent": ("P107", "an empty server joins no caller that is not its seed"),
+}
 
 
 def check(history: History, verdict: Verdict) -> None:
@@ -18,9 +29,9 @@ def check(history: History, verdict: Verdict) -> None:
             verdict.expect("P105", "a slow reader's watch skips no change", unbroken, id, values)
         ended = e["end"] and e["end"]["status"] == 503
         verdict.expect("P105", "a reader that is far behind gets an `end`", ended, e)
-    for e in history.of("lone founder"):
+    for e in history.of("waiting"):
         refused = e["status"] != 200 or isinstance(e["reply"], dict) and e["reply"].get("complete") is False
-        verdict.expect("P107", "a founder on its first folder serves nothing while its seeds are silent", refused, e)
+        verdict.expect(*WAITING[e["since"]], refused, e)
     for e in history.of("rejoined"):
         answer = e["answer"]
         whole = answer and answer["complete"] and {"early", "late"} <= {row["id"] for row in answer["candidates"]}

@@ -40,6 +40,8 @@ class History:
         self._up = self._spells_up()
         self.writes_by_name = {row["name"]: (e, row) for e in self.of("write") for row in e["rows"].values() if row}
         self.sensors = Register(self._with_lost_moves(self.sensor_writes()))
+        # What the cluster would hold if no shard had been lost.
+        self.owed = Register(self._with_lost_moves(self.sensor_writes(lost_shards=False)))
         self.models = Register(self._with_lost_moves(self._model_writes(), city.MODELS))
         self.keys = Register(self._key_writes())
         self.may_report_from = {
@@ -78,6 +80,15 @@ class History:
         """Whether a majority or the whole cluster was lost in this time."""
         return any(
             e["t0"] <= t1 and e.get("t1", e["t0"]) >= t0 for e in self._by_op["loss"] + self._by_op["new cluster"]
+        )
+
+    def is_before_restore(self, t0: float, t1: float) -> bool:
+        """Whether a whole shard had been lost, and its restore had not begun."""
+        return any(
+            loss["shard_sensors"]
+            and loss["t1"] < t0
+            and not any(loss["t1"] < e["t0"] <= t1 for e in self.of("restored"))
+            for loss in self.of("loss")
         )
 
     def last_evidence(
@@ -157,11 +168,11 @@ class History:
     def written_during(self, loss: Event) -> set[str]:
         return {id for e in self.of("write") if e["t0"] <= loss["t1"] and e["t1"] >= loss["t0"] for id in e["rows"]}
 
-    def sensor_writes(self) -> Writes:
+    def sensor_writes(self, lost_shards: bool = True) -> Writes:
         """What an audit found after a restore counts as written by it. P64 compares that with the backup."""
         writes = self._writes("write")
         for wipe in self._wipes():
-            for id in city.EVERY:
+            for id in city.EVERY if lost_shards or wipe.acknowledged else ():
                 writes[id].append(wipe)
         for restore, audit in zip(self.of("restored"), self.of("audit", when="after a restore")):
             for id in city.EVERY:

@@ -4,7 +4,7 @@ import collections
 
 import city
 from checks.register import FOREVER
-from checks.scope import in_boxes, scope
+from checks.scope import in_boxes, owed, scope
 from checks.search import Search
 from events import Json
 
@@ -35,13 +35,14 @@ def check_scope(search: Search) -> None:
         where,
     )
     if search.pages[0]["complete"] and search.mode != "top":
-        check_beside_lost_shard(search, total, ids if complete and listed_all else None)
+        check_beside_lost_shard(search, t0, total, ids if complete and listed_all else None)
     for restore in history.of("restored"):
         lost = max((e for e in history.of("recovered") if e["t1"] < restore["t0"]), key=lambda e: e["t1"], default=None)
         if lost and not restore["new_cluster"] and lost["t1"] < t0 and t1 < restore["t0"]:
             before = max(e["t0"] for e in history.of("loss") if e["t0"] < t0) - 1
-            left = next(e["found"] for e in history.of("audit", when="before a restore") if e["t0"] > before)
-            gone = sorted(scope(history, query, before, before)[0] & city.UNCHANGED - left.keys())
+            audit = next(e for e in history.of("audit", when="before a restore") if e["t0"] > before)
+            absent = owed(history, query, t0, t1) - audit["found"].keys()
+            gone = sorted(id for id in absent if None not in history.owed.possible(id, t0, max(t1, audit["t1"])))
             expect(
                 "P62",
                 "no answer that lacks a lost sensor is complete before the restore",
@@ -83,6 +84,8 @@ def check_scope(search: Search) -> None:
             if "where.zone" in query
             else ("P11", "a paged listing")
             if len(search.pages) > 1
+            else ("P119", "an answer for a shape")
+            if "shape" in query
             else (None, "an answer")
         )
         expect(promise or "P10", what + " has nothing out of scope", not strays, where, len(search.pages), strays[:5])
@@ -93,12 +96,14 @@ def check_scope(search: Search) -> None:
             expect("P14", "in_scope is the number of rows over all pages", total == len(ids), where, total, len(ids))
 
 
-def check_beside_lost_shard(search: Search, total: int, ids: list[str] | None) -> None:
+def check_beside_lost_shard(search: Search, t0: float, total: int, ids: list[str] | None) -> None:
     """The history lets any sensor be gone once a shard is lost, so P2 and P15 cannot see this."""
-    for fault in search.history.of("fault", name="shard loss", local=True):
+    for fault in search.history.of("fault", name="shard loss"):
         restored = next((e["t1"] for e in search.history.of("restored") if e["t0"] > fault["t0"]), FOREVER)
         if fault["t0"] < search.first["t0"] and search.first["t1"] < restored:
             kept = scope(search.history, search.query, fault["t0"], fault["t0"])[0] & city.UNCHANGED
+            if search.history.is_before_restore(t0, search.first["t1"]):  # A restore undoes edits since its backup.
+                kept |= owed(search.history, search.query, t0, search.first["t1"])
             search.expect(
                 "P62",
                 "from the loss to the restore's end, a complete answer lacks no sensor",

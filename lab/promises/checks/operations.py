@@ -5,11 +5,13 @@ from checks.verdict import Verdict
 from events import Event, Json
 
 HEAL_MS = 90_000
+SIGNAL_MS = 500  # For a signal to reach its handler, and for a socket to close.
 WAITS = {
     "copied back": "P53",
     "drained": "P59",
     "led after a recovery": "P61",
     "whole after a recovery": "P61",
+    "led after a plain recovery": "P52",
     "created": "P50",
     "healthy after a restore": "P64",
     "led without a server that died under 10 s before a restart": "P54",
@@ -23,6 +25,7 @@ def where(event: Event) -> Json:
 
 def check(history: History, verdict: Verdict) -> None:
     check_healing(history, verdict)
+    check_stops(history, verdict)
     check_refusals(history, verdict)
     check_bystanders(history, verdict)
     check_status(history, verdict)
@@ -57,8 +60,21 @@ def check_healing(history: History, verdict: Verdict) -> None:
                 )
 
 
+def check_stops(history: History, verdict: Verdict) -> None:
+    """The 15 s are a notice of 7 s and a stop of 8 s, and neither may borrow from the other."""
+    for e in history.of("notice"):
+        if history.lone_fault(e["t0"], e["t1"]):
+            noticed = 2000 - SIGNAL_MS <= e["t1"] - e["t0"] <= 7000 + SIGNAL_MS
+            verdict.expect("P57", "a stopping server listens for 2 to 7 s more", noticed, e)
+            for ready in history.of("ready", server=e["server"]):
+                if e["t0"] + SIGNAL_MS < ready["t0"] < e["t1"]:
+                    verdict.expect("P57", "it fails /readyz meanwhile", ready["status"] != 200, e, where(ready))
+        for end in [end for end in history.of("process", did="exit", server=e["server"]) if end["t0"] >= e["t1"]][:1]:
+            verdict.expect("P57", "it exits within 8 s of closing its port", end["t0"] - e["t1"] <= 8000, e, end)
+
+
 def is_refused_after_pauses(history: History, write: Event) -> bool:
-    """For a second after it wakes, a server cannot tell a new write from one that lay in its socket and was given up."""
+    """For a second after it wakes, a server cannot tell a new write from an abandoned one in its socket."""
     return (
         write["status"] == 503
         and "this server stalled" in str(write.get("error"))

@@ -7,6 +7,13 @@ from checks.history import History
 from checks.verdict import Verdict
 from events import Exchange
 
+# By what is used after a recovery: the promise, the check, and the status.
+OUTDATED = {
+    "a ticket": ("P123", "a ticket from before a recovery gets a 409", 409),
+    "the old token": ("P140", "once a recovery has ended, the old token does not even serve `status`", 401),
+    "a push key": ("P140", "forcing the metadata revokes the keys that push", 401),
+}
+
 
 def check(history: History, verdict: Verdict) -> None:
     check_commands(history, verdict)
@@ -21,6 +28,22 @@ def check_commands(history: History, verdict: Verdict) -> None:
     for event in history.of("needless recovery"):
         same = event["done"] and event["status"] == 200 and event["generation"] == event["generation_before"]
         verdict.expect("P81", "a plain recovery of a healthy cluster forces nothing", same, event)
+    for event in history.of("plain recovery"):
+        if event["needed"]:
+            verdict.expect(
+                "P81", "it is refused if the absent server may hold the last writes", not event["done"], event
+            )
+        else:
+            ended = event["advised"] and event["done"]
+            verdict.expect("P52", "`status` names the one command that ends that wait", ended, event)
+        before, after = event["generations"]
+        verdict.expect("P81", "a plain recovery after a power cut forces nothing", before and before == after, event)
+    for event in history.of("outdated"):
+        promise, rule, status = OUTDATED[event["what"]]
+        if 200 <= event["status"] < 500:
+            verdict.expect(promise, rule, event["status"] == status, event)
+    for event in history.of("old cluster serves"):
+        verdict.expect("P141", "lost servers that start again wait until they are told to go on", event["told"], event)
     for event in history.of("set aside"):
         verdict.expect("P84", "a lost server that returns sets its data aside", event["files"], event)
     for event in history.of("copy with a hole"):

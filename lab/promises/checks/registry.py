@@ -6,6 +6,7 @@ from collections.abc import Iterable, Sequence
 import city
 import fleet
 from checks.history import History
+from checks.missing import refused_as_missing
 from checks.register import Register
 from checks.shown import Shown
 from checks.verdict import Verdict
@@ -111,22 +112,23 @@ def check_writes(history: History, verdict: Verdict) -> None:
     last: dict[str, Event] = {}  # For each id, its last write if that was acknowledged.
     for e in history.of("write"):
         where = {key: e.get(key) for key in ("t0", "t1", "server", "method", "status", "error")}
+        missing = refused_as_missing(e)  # checks/missing.py judges each of these.
+        if e["status"] == 401:
+            # A recovery replaces the token before its command ends, and only then do the writers get the new one.
+            outdated = any(r["t0"] <= e["t1"] for r in history.of("recovered", replaced=e["token"]))
+            verdict.expect("P43", "only a token that a recovery has replaced gets a 401", outdated, where)
         if e["method"] == "POST":
             if e["status"] == 200:
-                verdict.expect(
-                    "P45", "a bulk load refuses no good row", not e["refused"], where, list(e["refused"].items())[:3]
-                )
+                refused = [line for line in e["refused"].items() if line[0] not in missing]
+                verdict.expect("P45", "a bulk load refuses no good row", not refused, where, refused[:3])
             for id in e["rows"]:
                 last.pop(id, None)
             continue
         ((id, row),) = e["rows"].items()
-        # A recovery replaces the token before its command ends, and only then do the writers get the new one.
-        replaced = history.of("recovered", new_token=True)
-        old_token = e["status"] == 401 and any(r["t0"] <= e["t0"] <= r["t1"] for r in replaced)
         verdict.expect(
             "P43",
             "a good write gets no 4xx but 429",
-            e["status"] == 429 or old_token or not 400 <= e["status"] < 500,
+            e["status"] in (401, 429) or missing or not 400 <= e["status"] < 500,
             id,
             where,
         )

@@ -23,6 +23,8 @@ def check_row(search: Search, page: Page, row: Row, where: Json) -> None:
         check_verified(search, page, row, where)
     if "probability" in row:
         check_probability(search, row, where)
+    if "expected" in row:
+        check_interval(search, row, where)
     versions = search.history.sensors.possible(id, search.first["t0"], page["t1"])
     if page["complete"]:
         check_registration(search, row, [version for version in versions if version], where)
@@ -109,6 +111,15 @@ def check_probability(search: Search, row: Row, where: Json) -> None:
     else:
         fits = row["label"] == "verified-match" or row["label"] == "unchecked" and bool(row.get("reason"))
     search.expect("P18", "label, reason and probability fit the query", fits and (p is None or 0 <= p < 1), where, row)
+
+
+def check_interval(search: Search, row: Row, where: Json) -> None:
+    values = row["expected"], row["low"], row["high"]
+    if row["probability"] in (0, None):  # It is out of service, or has no evidence.
+        fits = values == (None, None, None)
+    else:
+        fits = None not in values and row["low"] <= row["high"]
+    search.expect("P120", "a row has an interval exactly if it has a forecast", fits, where, row)
 
 
 def check_registration(search: Search, row: Row, versions: list[Row], where: Json) -> None:

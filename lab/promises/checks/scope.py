@@ -67,3 +67,12 @@ def scope(history: History, query: Query, t0: float, t1: float) -> tuple[set[str
                     ):
                         must.add(v.id)
     return must, may
+
+
+def owed(history: History, query: Query, t0: float, t1: float) -> set[str]:
+    """The ids that would have been in scope throughout, if no shard had been lost."""
+    return {
+        id
+        for id in scope(history, query, t0, t1)[1]
+        if all(depth_m(query, row) >= MARGIN_M for row in history.owed.possible(id, t0, t1))
+    }

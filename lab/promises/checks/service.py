@@ -1,5 +1,7 @@
 """Checks whether each search was answered, and how soon."""
 
+from checks.history import ISOLATING, in_force
+from checks.listings import SHARED_COUNT_MS
 from checks.search import Search
 from events import Event, Page
 
@@ -46,6 +48,16 @@ def check_service(search: Search, number: int, page: Page) -> None:
             expect("P26", "whole while a gateway is dead", whole, *seen)
     elif fault := history.lone_fault(t0, t1):
         check_lone_fault(search, fault, page, whole, seen)
+        if number == 0 and status == 200 and server and in_force(fault)[0] < t0 and t1 < in_force(fault)[1]:
+            check_majority(search, fault, page, seen)
+
+
+def check_majority(search: Search, fault: Event, page: Page, seen: tuple[object, ...]) -> None:
+    complete, hurt = page["answer"]["complete"], page["server"] in fault["servers"]
+    if not hurt and fault["name"] in ("kill", "pause", *ISOLATING):
+        search.expect("P136", "answers stay complete on the side of the majority", complete, *seen, fault["name"])
+    elif hurt and fault["name"] in ISOLATING and page["t0"] > in_force(fault)[0] + 750 + SHARED_COUNT_MS:
+        search.expect("P136", "no answer is complete on a server that is cut off", not complete, *seen)
 
 
 def check_lone_fault(search: Search, fault: Event, page: Page, whole: object, seen: tuple[object, ...]) -> None:

@@ -1,5 +1,6 @@
 """The requests that the check makes, each saved as one event."""
 
+import hashlib
 import os
 import random
 import time
@@ -24,6 +25,11 @@ def trim(state: Row) -> Row:
 
 def sensor_path(id: str) -> str:
     return "/v1/sensors/" + quote(id, safe="")
+
+
+def fingerprint(secret: str) -> str:
+    """Tells one token from another in the record."""
+    return hashlib.sha256(secret.encode()).hexdigest()[:8]
 
 
 class Token:
@@ -54,8 +60,10 @@ class Api:
         headers: dict[str, str] | None = None,
         **options: Any,
     ) -> tuple[Exchange, Any]:
-        headers = {"Authorization": "Bearer " + self._token.get(), **(headers or {})}
-        return self.http.call(method, path, body, headers, **options)
+        token = self._token.get()
+        headers = {"Authorization": "Bearer " + token, **(headers or {})}
+        exchange, reply = self.http.call(method, path, body, headers, **options)
+        return {**exchange, "token": fingerprint(token)}, reply
 
     def search(
         self, query: Query, server: int | None = None, rest_s: float = 0, timeout_s: float = 40, **notes: Any
@@ -108,7 +116,7 @@ class Api:
             exchange, reply = self.operate("POST", "/v1/sensor-lookups?models=true", {"ids": ids}, **options)
             states = reply and reply["sensors"]
         found = None if states is None else {state["id"]: trim(state) for state in states}
-        self.save("lookup", ids=ids, found=found, **exchange)
+        self.save("lookup", ids=ids, found=found, complete=(reply or {}).get("complete"), **exchange)
         return found
 
     def write(self, id: str, row: Row | None, partial: tuple[str, Json] | None = None, **options: Any) -> bool:

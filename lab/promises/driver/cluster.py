@@ -6,6 +6,7 @@ import os
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from random import Random
@@ -50,6 +51,7 @@ class Cluster:
         self.damaged: int | None = None
         self.all_tokens: list[str] = []
         self.output = ""  # That of the last command.
+        self.code: int | None = None  # Its exit code.
         self.token = Token(folder)
         self.token.set("")
         self.command("init")
@@ -72,9 +74,8 @@ class Cluster:
         print(" ".join(words).replace("\n", " ") + "\n", end="", flush=True)
         self._save(op, **{"t0": now(), **event})
 
-    def start(self, n: int, *more: str) -> None:
+    def start(self, n: int, *more: str, seeds: list[int] | None = None) -> None:
         self.note("process", did="start", server=n)
-        seeds = ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in self.servers)
         self._processes[n] = self.spawn(
             f"s{n}",
             self.heap,
@@ -90,7 +91,7 @@ class Cluster:
             "--http",
             f"{address(n)}:{HTTP_PORT}",
             "--seed",
-            seeds,
+            ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in seeds or self.servers),
             *more,
         )
         self._stopped.discard(n)
@@ -110,6 +111,8 @@ class Cluster:
         if name in ("KILL", "TERM"):
             self._stopped.add(n)
         process.send_signal(getattr(signal, "SIG" + name))
+        if name == "TERM":
+            self._time_notice(n)
         if name in ("KILL", "TERM"):
             try:
                 process.wait(30)
@@ -251,9 +254,19 @@ class Cluster:
             code, output = done.returncode, (done.stdout + done.stderr)[-1500:]
         except subprocess.TimeoutExpired:
             code, output = None, "did not end"
-        self.output = output
+        self.code, self.output = code, output
         self.note("command", words=" ".join(words), code=code, output=output, t0=t0, t1=now())
         return code == 0
+
+    def _time_notice(self, n: int) -> None:
+        """Records for how long a stopping server goes on listening."""
+        t0 = last_open = now()
+        with contextlib.suppress(OSError):
+            while (tried := now()) < t0 + 30_000:
+                socket.create_connection((address(n), HTTP_PORT), timeout=5).close()
+                last_open = tried
+                time.sleep(0.05)
+        self._save("notice", server=n, t0=t0, t1=last_open)
 
     def _note_death(self, n: int) -> None:
         if n not in self._stopped:

@@ -112,6 +112,7 @@ class Disasters:
     def losing(self, lost: list[int], shard_sensors: int = 0) -> Iterator[None]:
         """Kills these servers at the end. Writes from `t0` on may be held by them alone."""
         self.switches.whole_writes_only.set()
+        self.recoveries.take_what_a_recovery_ends()
         sleep(3)
         t0 = now() - 1000
         yield

@@ -3,17 +3,17 @@
 import os
 from time import sleep
 
-from driver.api import Api, sensor_path
+from driver.api import Api
 from driver.cluster import Cluster
 from driver.jobs import insist
 from driver.network import Network
+from driver.power_cuts import ask_while_it_waits
 from driver.recorder import Recorder, now
 from driver.switches import Switches
 from driver.transport import Http
 
 SERVERS = [1, 2, 3, 4]
 FOUNDER, *LATER = SERVERS
-REBOOT_S = 36  # A stop that is this long counts as a reboot.
 PATIENCE_MS = 90_000
 ROW = {"kind": "bike-dock", "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
 SEARCH = "/v1/search?kind=bike-dock&gte=1&wait_ms=0"
@@ -41,9 +41,10 @@ class Founder:
         insist(lambda: self.api.write("early", ROW), "a write")
         self.cluster.signal(FOUNDER, "TERM")
         self.cluster.keep_folder(FOUNDER)
-        self.cluster.start(FOUNDER)
-        self._await_health()
         self.cluster.servers = SERVERS  # These are the seeds of each start from now on.
+        self.cluster.start(FOUNDER)
+        self._ask(FOUNDER, "it was given seeds", 12)
+        insist(lambda: self.cluster.command("servers", "recover"), "telling the founder to go on", 3)
         for n in LATER:
             self.cluster.start(n)
         self._await_health()
@@ -52,16 +53,9 @@ class Founder:
     def _return_on_the_first_folder(self) -> None:
         self.cluster.signal(FOUNDER, "KILL")
         self.cluster.put_back_old_folder(FOUNDER)
-        sleep(REBOOT_S)
         with self.cluster.network.cut(FOUNDER, LATER):
-            self.cluster.start(FOUNDER)
-            until = now() + 30_000
-            while now() < until:
-                for request in ("GET", SEARCH, None), ("GET", "/readyz", None), ("PUT", sensor_path("lost"), ROW):
-                    exchange, reply = self.api.operate(*request, timeout_s=2)
-                    if exchange["status"] >= 0:
-                        self.save("lone founder", request=request[:2], reply=reply, **exchange)
-                sleep(0.5)
+            self.cluster.start(FOUNDER)  # At once, since not even a short stop vouches for a folder.
+            self._ask(FOUNDER, "its first folder was put back", 30)
         self._await_answer(FOUNDER, "its seeds answer")
         self._await_health()
 
@@ -72,8 +66,15 @@ class Founder:
         self._await_health()
         self.cluster.signal(wiped, "KILL")
         self.cluster.wipe(wiped)
+        self.cluster.start(wiped, seeds=[removed])  # The others call it, but an earlier cluster could do that too.
+        self._ask(wiped, "it is empty and its seed is silent", 15)
+        self.cluster.signal(wiped, "KILL")
         self.cluster.start(wiped)
-        self._await_answer(wiped, "its silent seed has been removed")
+        self._await_answer(wiped, "it has a running seed beside a removed one")
+
+    def _ask(self, n: int, since: str, length_s: float) -> None:
+        for attempt in ask_while_it_waits(self.api, n, length_s, "/readyz"):
+            self.save("waiting", since=since, **attempt)
 
     def _await_health(self) -> None:
         def is_healthy() -> bool:

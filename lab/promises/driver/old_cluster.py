@@ -61,15 +61,18 @@ def _mark_spots(faults: Faults) -> list[str]:
 
 
 def _wait_until_it_serves(faults: Faults, lost: list[int], old_token: str) -> None:
-    """If the old cluster waits for the servers that it misses, an operator who has the old token tells it to go on."""
+    """The old cluster must wait for the servers that it misses. An operator with the old token tells it to go on."""
+    told = []
 
     def serves() -> bool:
         status = faults.api.http.call("GET", "/v1/status", None, {"Authorization": "Bearer " + old_token}, lost[0])[1]
         if status and asks_for_plain_recovery(status["problems"]):
+            told.append(now())
             faults.cluster.command("servers", "recover", HARBINGER_TOKEN=old_token, HARBINGER_URL=url(lost[0]))
         return _search(faults, lost)
 
     insist(serves, "starting the old cluster", STARTING_S)
+    faults.cluster.note("old cluster serves", told=bool(told))
 
 
 def _ask(faults: Faults, lost: list[int]) -> None:

@@ -40,6 +40,8 @@ class Operators:
             self.change_key: 0.15,
             self.try_key: 8,
             self.revoke_while_watched: 0.1,
+            self.estimate: 4,
+            self.ask_usage: 1,
             self.ask_status: 1,
             self.ask_ready: 12,
         }
@@ -143,6 +145,17 @@ class Operators:
             time.sleep(1)
             query = city.new_query(city.busy_spot(), 80)
             together(lambda: self.api.watch(query, 8, reply["secret"], key_name=name), lambda: revoke(name))
+
+    def estimate(self) -> None:
+        id = random.choice(random.choice([city.HOT, city.STILL]))
+        exchange, reply = self.api.operate("GET", sensor_path(id) + "/estimate")
+        self.api.save("estimate", id=id, reply=reply, **exchange)
+
+    def ask_usage(self) -> None:
+        exchange, reply = self.api.operate("GET", "/v1/usage")
+        if reply:
+            contacts = sum(row["contacts_last_hour"] for row in reply["gateways"] if row["id"] in city.GATEWAYS)
+            self.api.save("usage", complete=reply["complete"], contacts=contacts, **exchange)
 
     def ask_status(self) -> None:
         self.api.status(timeout_s=40)

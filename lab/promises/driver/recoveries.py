@@ -5,14 +5,24 @@ import re
 import secrets
 
 import city
+from driver.api import fingerprint
 from driver.health import Health
 from driver.jobs import GaveUp, insist
 from driver.recorder import now
+
+PUSH = {"id": "never-registered", "value": 1, "taken_at": "2020-01-01T00:00:00Z"}
 
 
 class Recoveries:
     def __init__(self, health: Health) -> None:
         self.health, self.cluster, self.api = health, health.cluster, health.api
+        self._ticket = self._push_key = ""
+
+    def take_what_a_recovery_ends(self) -> None:
+        """Call it before the loss."""
+        self._ticket = insist(lambda: self.api.operate("POST", "/v1/tickets")[1], "taking a ticket")["ticket"]
+        key = {"push": city.GATEWAYS[0], "new_secret": True}
+        self._push_key = insist(lambda: self.api.operate("PUT", "/v1/keys/pusher", key)[1], "adding a key")["secret"]
 
     def try_recovery(self, what: str, named: list[int]) -> None:
         body = {"lost_servers": [f"s{n}" for n in named], "new_token": secrets.token_urlsafe(32)}
@@ -23,13 +33,15 @@ class Recoveries:
         t0, names = now(), ",".join(f"s{n}" for n in lost)
         old = self.cluster.token.get()
         tries = next((n for n in range(1, 5) if self._run_recovery(names, stopped)), None)
-        new_token = self.cluster.token.get() != old
-        self.cluster.note("recovered", tries=tries, everything=everything, new_token=new_token, t0=t0, t1=now())
+        replaced = fingerprint(old) if self.cluster.token.get() != old else None
+        self.cluster.note("recovered", tries=tries, everything=everything, replaced=replaced, t0=t0, t1=now())
         if not tries:
             raise GaveUp("the recovery kept failing")
         self.health.wait_for(
             "led after a recovery", lambda status: all(group["leader"] for group in status["groups"]), 60
         )
+        exchange, _ = self.api.operate("DELETE", "/v1/keys/pusher", None, {"Harbinger-Ticket": self._ticket})
+        self.api.save("outdated", what="a ticket", **exchange)
 
     def recover_needlessly(self) -> None:
         """Runs the command without `--lost` on a healthy cluster."""
@@ -44,6 +56,7 @@ class Recoveries:
             self.cluster.note("missing", after=after, problems=insist(self.api.status, "the status")["problems"])
             self.try_to_copy()
             insist(lambda: self.cluster.command("restore", "--abandon"), "abandoning what is missing", 10)
+        self.api.save("nothing missing", t0=now(), t1=now())
 
     def try_to_copy(self) -> None:
         """Call it while sensors are missing."""
@@ -63,4 +76,8 @@ class Recoveries:
                 request = "PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])
                 exchange, _ = self.api.http.call(*request, {"Authorization": "Bearer " + old}, server=n)
                 self.api.save("closed", replaced_token=True, request=request[:2], **exchange)
+                exchange, _ = self.api.http.call("GET", "/v1/status", None, {"Authorization": "Bearer " + old}, n)
+                self.api.save("outdated", what="the old token", **exchange)
+                exchange, _ = self.api.http.call("POST", "/v1/readings", [PUSH], {"X-Api-Key": self._push_key}, n)
+                self.api.save("outdated", what="a push key", **exchange)
         return done

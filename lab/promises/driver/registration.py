@@ -12,7 +12,8 @@ def register(api: Api) -> tuple[dict[str, Row], list[str]]:
     for n, gateway in enumerate(city.GATEWAYS):
         body = {"address": f"{address(FIELD)}:{GATEWAY_PORT + n}", "reads_per_s": city.GATEWAY_READS_PER_S}
         insist(lambda: api.operate("PUT", "/v1/gateways/" + gateway, body)[1], "adding a gateway")
-    insist(lambda: api.operate("PUT", "/v1/kinds/dock-b", city.DOCK_B)[1], "adding a kind")
+    for kind in "dock-b", city.STORY_KIND:
+        insist(lambda: api.operate("PUT", "/v1/kinds/" + kind, city.DOCK_B)[1], "adding a kind")
     keys = [
         insist(
             lambda: api.operate("PUT", f"/v1/keys/app{n}", {"queries_per_s": 5000, "new_secret": True})[1],

@@ -14,6 +14,7 @@ from driver.apps import Apps
 from driver.jobs import Job
 from driver.operators import Operators
 from driver.recorder import Recorder
+from driver.stories import Storytellers
 from driver.switches import Switches
 from driver.transport import Http
 from events import Row
@@ -22,7 +23,7 @@ MOST_THREADS = 250
 
 
 def _run(
-    group: type[Apps | Operators],
+    group: type[Apps | Operators | Storytellers],
     name: str,
     folder: str,
     servers: list[int],
@@ -54,7 +55,7 @@ def _run(
 
 def start(*settings: Any, more: Iterable[tuple[type[Apps | Operators], str]] = ()) -> list[multiprocessing.Process]:
     """Call it before this process has threads of its own. Returns the processes."""
-    groups = (Apps, "apps1"), (Apps, "apps2"), (Operators, "operators"), *more
+    groups = (Apps, "apps1"), (Apps, "apps2"), (Operators, "operators"), (Storytellers, "stories"), *more
     processes = [multiprocessing.Process(target=_run, args=(*group, *settings), daemon=True) for group in groups]
     for process in processes:
         process.start()

@@ -6,8 +6,10 @@ from lies import (
     contacts,
     devices,
     episodes,
+    figures,
     java_writes,
     layers,
+    missing,
     operations,
     pushes,
     races,
@@ -15,5 +17,6 @@ from lies import (
     recoveries,
     registry,
     service,
+    stories,
     watches,
 )

@@ -191,15 +191,22 @@ def match_out_of_service(patient: Patient) -> None:
 
 @lie("P62", "no answer that lacks a lost sensor is complete before the restore")
 def complete_without_a_shard(patient: Patient) -> None:
+    """The only sensor in scope is one of those that are edited."""
     t0 = first(patient.history.of("restored", new_cluster=False))["t0"]
-    _, page, row = patient.row(lambda row: row["id"] in city.STILL)
+    id, row = first(
+        (id, rows[0])
+        for id in city.CHURN
+        if len(rows := patient.history.owed.possible(id, t0 - 20, t0 - 10)) == 1 and rows[0]
+    )
+    event, page = patient.search(lambda query, page: "radius" in query)
+    event["query"] = city.query_at(row)
     page.update(t0=t0 - 20, t1=t0 - 10)
-    patient.event("audit", when="before a restore")["found"].pop(row["id"], None)
+    patient.event("audit", when="before a restore")["found"].pop(id, None)
 
 
 @lie("P62", "from the loss to the restore's end, a complete answer lacks no sensor")
 def complete_during_recovery(patient: Patient) -> None:
-    t0 = first(patient.history.of("fault", name="shard loss", local=True))["t0"]
+    t0 = first(patient.history.of("fault", name="shard loss"))["t0"]
     _, page, row = patient.row(lambda row: True)
     page.update(t0=t0 + 10_000, t1=t0 + 10_010)
     page["answer"]["candidates"].remove(row)
@@ -225,3 +232,13 @@ def complete_during_restore(patient: Patient) -> None:
 def count_for_too_long(patient: Patient) -> None:
     event = patient.event("search", lambda event: "counted_for_ms" in (event["pages"][0]["answer"] or ()))
     event["pages"][0]["answer"]["counted_for_ms"] = 20_000
+
+
+@lie("P120", "a row has an interval exactly if it has a forecast")
+def drop_an_interval(patient: Patient) -> None:
+    patient.row(is_predicted)[2].update(expected=None, low=None, high=None)
+
+
+@lie("P119", "an answer for a shape has every sensor in scope", "an answer for a shape has nothing out of scope")
+def swap_a_sensor_of_a_shape(patient: Patient) -> None:
+    patient.row(lambda row: True, lambda query: "where.zone" not in query, shape=True)[2]["id"] = city.ABANDONED[0]

@@ -43,7 +43,7 @@ def read_after_restore(patient: Patient) -> None:
     patient.add_contacts(city.HOT[1], [first(patient.history.of("restored", new_cluster=True))["t0"] + 259_000])
 
 
-@lie("P61", "a new cluster reads no sensor until the old one is said to be stopped")
+@lie("P141", "a new cluster reads no sensor until the old one is said to be stopped")
 def read_before_the_confirmation(patient: Patient) -> None:
     patient.add_contacts(city.HOT[1], [first(patient.history.of("confirmation withheld"))["t1"] - 10])
 
@@ -61,7 +61,7 @@ def no_read_after_the_confirmation(patient: Patient) -> None:
 
 def former_gateway(patient: Patient) -> tuple[str, str]:
     """A sensor that is read now, and a gateway that it has left, where it may have been armed."""
-    for id in city.BULK:
+    for id in city.BULK + city.ROAMING + city.CHURN:
         rows = [v.value for v in patient.history.sensors.versions[id] if v.value]
         if rows[0]["reports"] and rows[0]["gateway"] not in [row["gateway"] for row in rows[1:]] and len(rows) > 3:
             return id, rows[0]["gateway"]
@@ -82,6 +82,13 @@ def needless_cancel(patient: Patient) -> None:
     times = (at for start, end in history.calms for at in range(int(start), int(end), 500))
     at = first(at for at in times if at > left and is_undisturbed(history, at) and not history.was_lost(at, FAR))
     patient.add_contacts(id, [at, FAR], gateway=gateway)
+
+
+@lie("P36", "each read through a former gateway ends the arm there")
+def plain_read_through_a_former_gateway(patient: Patient) -> None:
+    id, gateway = former_gateway(patient)
+    patient.add_contacts(id, [FAR], gateway=gateway)
+    patient.add_contacts(id, [FAR + 400_000], "report", gateway)
 
 
 @lie("P36", "no reading through a former gateway is shown")

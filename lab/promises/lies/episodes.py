@@ -1,5 +1,6 @@
-"""Lies about a peak of traffic, a stalled reader and a founder's return."""
+"""Lies about a peak of traffic, a stalled reader and servers that must wait."""
 
+from checks.episodes import WAITING
 from lies.catalog import simple
 
 simple(
@@ -7,12 +8,8 @@ simple(
 )
 simple("P105", "a slow reader's watch skips no change", "slow watch", {"values": {"ticker-0-0": [1, 2, 4]}})
 simple("P105", "a reader that is far behind gets an `end`", "slow watch", {"end": None})
-simple(
-    "P107",
-    "a founder on its first folder serves nothing while its seeds are silent",
-    "lone founder",
-    {"status": 200, "reply": {"complete": True}},
-)
-for since in "its seeds answer", "its silent seed has been removed":
+for since, (promise, rule) in WAITING.items():
+    simple(promise, rule, "waiting", {"status": 200, "reply": {"complete": True}}, since=since)
+for since in "its seeds answer", "it has a running seed beside a removed one":
     old_answer = {"complete": True, "candidates": [{"id": "early"}]}
     simple("P107", "a server has every sensor once " + since, "rejoined", {"answer": old_answer}, since=since)

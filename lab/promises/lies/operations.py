@@ -146,3 +146,25 @@ def overlook_a_gateway(patient: Patient) -> None:
 @lie("P69", "a revocation that every server had heard stays in force")
 def revive_keys(patient: Patient) -> None:
     patient.events = [{**e, "status": 200} if e["op"] == "try-key" else e for e in patient.events]
+
+
+def lone_notice(patient: Patient) -> Event:
+    return patient.event("notice", lambda e: patient.history.lone_fault(e["t0"], e["t1"]))
+
+
+@lie("P57", "a stopping server listens for 2 to 7 s more")
+def stop_without_notice(patient: Patient) -> None:
+    notice = lone_notice(patient)
+    patient.events.append({**notice, "t1": notice["t0"] + 1400})
+
+
+@lie("P57", "it fails /readyz meanwhile")
+def ready_while_stopping(patient: Patient) -> None:
+    notice = lone_notice(patient)
+    patient.events.append({**notice, "op": "ready", "status": 200, "t0": notice["t1"] - 10})
+
+
+@lie("P57", "it exits within 8 s of closing its port")
+def linger(patient: Patient) -> None:
+    notice = {**first(patient.history.of("notice")), "t0": FAR, "t1": FAR + 2000}
+    patient.events += [notice, {"op": "process", "did": "exit", "server": notice["server"], "t0": FAR + 10_100}]

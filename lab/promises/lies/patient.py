@@ -42,6 +42,7 @@ class Patient:
         java: bool = False,
         paged: bool = False,
         mode: str | None = None,
+        shape: bool = False,
     ) -> tuple[Event, Page]:
         """A search in plain JSON, and its first page."""
 
@@ -55,6 +56,7 @@ class Patient:
                 and ("session" in event) == java
                 and (len(event["pages"]) > 1) == paged
                 and query.get("mode") == mode
+                and ("shape" in query) == shape
                 and not event["pages"][-1]["answer"]["next"]
                 and not {"format", "rejected"} & set(query)
                 and fits(query, page)

@@ -1,9 +1,18 @@
 """Lies about recoveries and generations."""
 
+from checks.recoveries import OUTDATED
 from lies.catalog import calm, first, lie, simple
 from lies.patient import Patient
 
 simple("P81", "a plain recovery of a healthy cluster forces nothing", "needless recovery", {"generation": "0.1"})
+simple(
+    "P81", "it is refused if the absent server may hold the last writes", "plain recovery", {"done": True}, needed=True
+)
+simple("P52", "`status` names the one command that ends that wait", "plain recovery", {"advised": False}, needed=False)
+simple("P81", "a plain recovery after a power cut forces nothing", "plain recovery", {"generations": ["0.1", "0.2"]})
+simple("P141", "lost servers that start again wait until they are told to go on", "old cluster serves", {"told": False})
+for what, (promise, rule, _) in OUTDATED.items():
+    simple(promise, rule, "outdated", {"status": 200}, what=what)
 simple("P84", "a lost server that returns sets its data aside", "set aside", {"files": 0})
 simple("P85", "backup and export are refused while sensors are missing", "copy with a hole", {"done": True})
 simple("P94", "nothing else changes the generation", "status", {"generation": "0.1"}, calm, status=200)

@@ -118,3 +118,12 @@ simple(
 )
 simple("P45", "a bulk load refuses no good row", "write", {"refused": {"s7999": ""}}, method="POST", status=200)
 simple("P43", "a good write gets no 4xx but 429", "write", {"status": 409}, method="PUT", status=200)
+
+
+@lie("P43", "only a token that a recovery has replaced gets a 401")
+def refuse_the_token_in_force(patient: Patient) -> None:
+    """In the last recovery, if there was one."""
+    write = {**patient.history.of("write", status=200)[-1], "status": 401}
+    for recovery in patient.history.of("recovered")[-1:]:
+        write.update(t0=recovery["t1"] - 20, t1=recovery["t1"] - 10)
+    patient.events.append(write)

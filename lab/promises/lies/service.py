@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
-from checks.history import History
+from checks.history import ISOLATING, History, in_force
 from events import Event, Page
 from lies.catalog import Lie, first, lie
 from lies.patient import Patient
@@ -85,3 +85,16 @@ def slow_after_all_died(patient: Patient) -> None:
             {"op": "ready", "server": server, "status": 503, "t0": fault["t1"] + 1, "t1": fault["t1"] - 20_000}
         )
     patient.search()[1].update(t0=end - 2, t1=end - 1, status=503, answer=None)
+
+
+def answer_during_a_cut(patient: Patient, hurt: bool) -> None:
+    """The answer is complete on the wrong side of the cut."""
+    fault = first(fault for fault, _ in patient.history.lone_faults if fault["name"] in ISOLATING)
+    server = first(n for n in patient.history.servers if (n in fault["servers"]) == hurt)
+    page, t0 = patient.search()[1], in_force(fault)[0] + 2000
+    page.update(server=server, t0=t0, t1=t0 + 10)
+    page["answer"]["complete"] = hurt
+
+
+lie("P136", "answers stay complete on the side of the majority")(lambda patient: answer_during_a_cut(patient, False))
+lie("P136", "no answer is complete on a server that is cut off")(lambda patient: answer_during_a_cut(patient, True))
