@@ -30,4 +30,4 @@ Those are medians of three alternating runs of 79b4cc5a, so they include the oth
 A slow disk counts twice: with fsyncs of 1.5 s on one of the two servers that are left, the first leaders came after 16 s in place of 8, and [some groups then had none for over 40 s](bugs/slow-disk-beside-dead-server.md).
 
 **What it disturbed.** The second fsync shifts every simulation's timing, which showed five tests that hang on luck. Two expected failures passed, two planted bugs went uncaught in the drill `CUT_OFF`,
-and `UnequalServersTest` saw one late move. [The drill is mended](bugs/cut-off-drill-passed-by-luck.md). The late move did not recur, and is not traced. The planted early acknowledgement now also turns the marks off, since they caught it before the checker could.
+and `UnequalServersTest` saw one late move. [The drill is mended](bugs/cut-off-drill-passed-by-luck.md). [The late move was the end of a rest](leads-checks.md#tests-that-pass-by-luck). The planted early acknowledgement now also turns the marks off, since they caught it before the checker could.

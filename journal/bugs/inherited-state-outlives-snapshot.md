@@ -7,4 +7,4 @@ Also, a replica could inherit from one whose own inherited entries had been disc
 
 **Fix.** Every snapshot replaces the whole state, and nothing is inherited after a discard (ecdf31c0).
 
-**Test.** `EmptySnapshotTest` covers the first case. The second has no test.
+**Test.** `EmptySnapshotTest` covers the first case. `InheritedStateTest` covers the second.

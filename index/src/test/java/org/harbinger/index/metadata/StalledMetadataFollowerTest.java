@@ -60,11 +60,27 @@ class StalledMetadataFollowerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 5})
     void shouldGoOnTakingKeysThroughAStallInWhichTheMapDoesNotChange(int servers) {
-        // The simulation puts every other connection on the stalled loop, where a real server has none. A read among
-        // five
-        // voters needs two connections, and can find them stalled.
         TestCluster busy = TestCluster.withThreeCopies(2, servers);
         busy.settle();
+        assertKeysAreTakenThroughStalls(busy);
+    }
+
+    @Test
+    void shouldGoOnTakingKeysThroughSuchAStallAmongFiveVoters() {
+        TestCluster busy = new TestCluster(2, 5);
+        busy.settle();
+        // A read among five voters needs two connections, and a real server has none on the loop that stalls.
+        for (String server : busy.running()) {
+            busy.machine(server).crash();
+            busy.start(server);
+            busy.machine(server).keepConnectionsOnFirstLoop();
+            busy.settle();
+        }
+        assertThat(busy.node().topology().groups()).allMatch(group -> group.getMembersCount() == 5);
+        assertKeysAreTakenThroughStalls(busy);
+    }
+
+    private static void assertKeysAreTakenThroughStalls(TestCluster busy) {
         busy.runSeconds(10);
         for (String server : busy.running()) {
             busy.machine(server).stallLastLoop(Duration.ofMillis(1_200));

@@ -10,6 +10,8 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One server with a small heap does not limit what the cluster holds. */
 class UnequalServersTest {
@@ -18,9 +20,10 @@ class UnequalServersTest {
     /** It has room for about 1,200 of the 3,000 sensors. */
     private static final long SMALL_HEAP_BYTES = 8 << 20;
 
-    @Test
-    void shouldMoveReplicasOffAHeapThatFills() {
-        TestCluster cluster = new TestCluster(1, 6);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldMoveReplicasOffAHeapThatFills(int seed) {
+        TestCluster cluster = new TestCluster(seed, 6);
         fill(cluster);
 
         assertThat(cluster.node().topology().groups()).allMatch(group -> group.getMembersCount() == 5);
@@ -58,11 +61,27 @@ class UnequalServersTest {
 
         cluster.assertHolds(sensors);
         assertThat(cluster.status().servers().get(4).sensors()).isPositive();
-        var groups = List.copyOf(cluster.node().topology().groups());
+        assertNothingGoesBackAndForth(cluster);
+    }
+
+    /**
+     * A partition that moved as the cluster formed rests all through the load. It may then make one move between the large
+     * servers, which the load has left uneven.
+     */
+    private static void assertNothingGoesBackAndForth(TestCluster cluster) {
+        var loaded = List.copyOf(cluster.node().topology().groups());
         cluster.runSeconds(330);
-        assertThat(cluster.node().topology().groups())
-                .as("nothing goes back and forth")
-                .containsExactlyElementsOf(groups);
+        var rested = List.copyOf(cluster.node().topology().groups());
+        assertThat(rested).zipSatisfy(loaded, (after, before) -> {
+            if (before.hasShard() || Balancer.isSameSet(after.getMembersList(), before.getMembersList())) {
+                assertThat(after).isEqualTo(before);
+            }
+            assertThat(after.getMembersList().contains(SMALL))
+                    .as("whether the small server holds group %d", after.getId())
+                    .isEqualTo(before.getMembersList().contains(SMALL));
+        });
+        cluster.runSeconds(330);
+        assertThat(cluster.node().topology().groups()).containsExactlyElementsOf(rested);
     }
 
     private static void restartSmallServer(TestCluster cluster, long heapBytes) {
