@@ -16,7 +16,7 @@ PUSH = {"id": "never-registered", "value": 1, "taken_at": "2020-01-01T00:00:00Z"
 class Recoveries:
     def __init__(self, health: Health) -> None:
         self.health, self.cluster, self.api = health, health.cluster, health.api
-        self._ticket = self._push_key = ""
+        self._ticket = self._push_key = self._revoked_key = ""
 
     def take_what_a_recovery_ends(self) -> None:
         """Call it before the loss."""
@@ -40,8 +40,15 @@ class Recoveries:
         self.health.wait_for(
             "led after a recovery", lambda status: all(group["leader"] for group in status["groups"]), 60
         )
-        exchange, _ = self.api.operate("DELETE", "/v1/keys/pusher", None, {"Harbinger-Ticket": self._ticket})
+        ticket = {"Harbinger-Ticket": self._ticket}
+        exchange, _ = self.api.operate("DELETE", "/v1/keys/unused", None, ticket, server=self.cluster.running()[0])
         self.api.save("outdated", what="a ticket", **exchange)
+
+    def try_revoked_key(self) -> None:
+        """Call it once the cluster has healed. A server that hears too few others gives an unknown key a 503."""
+        for n in self.cluster.running() if self._revoked_key else ():
+            exchange, _ = self.api.http.call("POST", "/v1/readings", [PUSH], {"X-Api-Key": self._revoked_key}, n)
+            self.api.save("outdated", what="a push key", **exchange)
 
     def recover_needlessly(self) -> None:
         """Runs the command without `--lost` on a healthy cluster."""
@@ -78,6 +85,5 @@ class Recoveries:
                 self.api.save("closed", replaced_token=True, request=request[:2], **exchange)
                 exchange, _ = self.api.http.call("GET", "/v1/status", None, {"Authorization": "Bearer " + old}, n)
                 self.api.save("outdated", what="the old token", **exchange)
-                exchange, _ = self.api.http.call("POST", "/v1/readings", [PUSH], {"X-Api-Key": self._push_key}, n)
-                self.api.save("outdated", what="a push key", **exchange)
+            self._revoked_key = self._push_key
         return done

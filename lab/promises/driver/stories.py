@@ -138,8 +138,8 @@ def unknown_ticket(story: Story) -> object:
 
 def shares(story: Story) -> object:
     """These sensors are paused, since the field does not have them."""
-    share = {**ROW, "gateway": city.GATEWAYS[0], "paused": True, "device": "battery-" + city.new_name()}
-    story.register(**{**share, "reads_per_hour": 20})
+    share: Json = {**ROW, "gateway": city.GATEWAYS[0], "paused": True, "device": "battery-" + city.new_name()}
+    story.must("PUT", story.path(), {**share, "reads_per_hour": 20})
     status, problem = story.ask("PUT", story.path("b"), {**share, "reads_per_hour": 11})
     story.must("DELETE", story.path())
     later = [story.ask("PUT", story.path("b"), {**share, "reads_per_hour": reads})[0] for reads in (11, 10)]
