@@ -10,7 +10,10 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.UnaryOperator;
@@ -27,7 +30,6 @@ import org.harbinger.runtime.HostPort;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,30 +43,36 @@ class BadDiskTest {
     private final CompletableFuture<Void> thawed = new CompletableFuture<>();
     private volatile boolean frozen;
     private volatile boolean full;
-    private volatile boolean hasSoundPeers;
-    private RealHost host;
+    private final List<RealHost> hosts = new ArrayList<>();
+    private @TempDir Path folder;
     private IndexNode node;
     private ApiServer server;
     private int port;
     private String token;
 
-    @BeforeEach
-    void start(@TempDir Path folder) throws IOException {
+    /** Only the first server has a faulty disk, and takes requests. */
+    private void start(int servers) throws IOException {
         ClusterFolder.create(folder);
         token = ClusterFolder.token(folder);
-        host = RealHost.start(THREADS, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        Disk disk = overriding(Disk.class, host.disk(), "append", file -> new FaultyFile((AppendFile) file));
-        node = IndexNode.start(
-                overriding(Host.class, host, "disk", _ -> disk),
-                new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));
+        Map<String, String> seeds = new TreeMap<>();
+        for (int number = 1; number <= servers; number++) {
+            seeds.put("s" + number, Ports.freeAddress());
+        }
+        for (String name : seeds.keySet()) {
+            RealHost real = RealHost.start(THREADS, Credentials.load(folder, Role.SERVER), folder.resolve(name));
+            hosts.add(real);
+            NodeConfig config = new NodeConfig(name, seeds.get(name), "", "", seeds);
+            if (hosts.size() == 1) {
+                Disk disk = overriding(Disk.class, real.disk(), "append", file -> new FaultyFile((AppendFile) file));
+                node = IndexNode.start(overriding(Host.class, real, "disk", _ -> disk), config);
+            } else {
+                var _ = IndexNode.start(real, config);
+            }
+        }
         node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2))
                 .join();
         node.ready().join();
-        server = new ApiServer(
-                host,
-                overriding(IndexNode.class, node, "hasOnlyBadDisk", alone -> hasSoundPeers ? node.isDiskFull() : alone),
-                StandInToken.load(folder),
-                Origins.NONE);
+        server = new ApiServer(hosts.getFirst(), node, StandInToken.load(folder), Origins.NONE);
         port = server.listen(new HostPort("127.0.0.1", 0), null);
     }
 
@@ -72,11 +80,14 @@ class BadDiskTest {
     void stop() throws IOException {
         thawed.complete(null);
         server.close();
-        host.close();
+        for (RealHost host : hosts) {
+            host.close();
+        }
     }
 
     @Test
     void shouldAnswerThoughWritesThatHangCouldTakeEveryThread() throws Exception {
+        start(1);
         frozen = true;
         blockedThreads.acquire(THREADS);
 
@@ -84,22 +95,35 @@ class BadDiskTest {
     }
 
     @Test
-    void shouldFailItsReadinessCheckWhileItsDiskIsFullUnlessItIsAlone() throws Exception {
-        full = true;
-        while (!node.isDiskFull()) {
-            var _ = node.admin().changeSettings(settings -> settings.withShardSensors(1_000));
-            Thread.sleep(50);
-        }
+    void shouldStayReadyWithAFullDiskIfItIsAlone() throws Exception {
+        start(1);
+        fillDisk();
 
         assertThat(get("/readyz").statusCode()).isEqualTo(200);
+    }
 
-        hasSoundPeers = true;
+    @Test
+    void shouldFailItsReadinessCheckWhileItsDiskIsTheOnlyFullOne() throws Exception {
+        start(3);
+        fillDisk();
+
         HttpResponse<String> check = get("/readyz");
+        while (!check.body().contains("disk")) {
+            Thread.sleep(50);
+            check = get("/readyz");
+        }
         assertThat(check.statusCode()).isEqualTo(503);
-        assertThat(check.body()).contains("disk");
 
         full = false;
         while (get("/readyz").statusCode() != 200) {
+            Thread.sleep(50);
+        }
+    }
+
+    private void fillDisk() throws InterruptedException {
+        full = true;
+        while (!node.isDiskFull()) {
+            var _ = node.admin().changeSettings(settings -> settings.withShardSensors(1_000));
             Thread.sleep(50);
         }
     }
