@@ -1,0 +1,24 @@
+# Which burn seeds need the operator, and why
+
+**The problem.** Of the 108 seeds that needed a forced recovery in [the burn before 0.3.0](final-burn.md), only six had been traced. Seeds 15000012 and 20900007 seemed to lose servers one at a time.
+We read the traces of those two and of seven more, on c11a8bfd. A seed's course changes with the code, so this does not show what happened in that burn. Planned disasters are left out.
+
+| Seed | Step | Faults before it | Wait |
+|---|---|---|---|
+| 15000012 | Go on, twice | The founder is wiped, and all lose power 4 s after it starts, before it has joined. Later, a power cut beside two lost servers that were not yet removed. | A |
+| 20900007 | Forced | Two of a group's five are destroyed. A third is suspended, and a fourth stopped, 1.4 s later. | B |
+| 20900007 | Go on, twice | One server that has held the metadata is wiped, and no other fault is logged. | Not explained |
+| 29880084 | Forced | Two of five are destroyed, and all lose power 3 s later. | C |
+| 30000019 | Go on, then forced | Two of five are destroyed as all lose power. | A, C |
+| 3, 11 | Go on | One disk is wiped while all are stopped. | A |
+| 5, 6, 14 | Go on | One server is destroyed while all are stopped. | A |
+
+| Wait | Why | Expected failure |
+|---|---|---|
+| A | [A recovery may have gone on from the lost server](bugs/power-cut-needs-operator.md). | `ControlSeatsTest`, `PowerCutWithoutMarksTest` |
+| B | [Three failures of five](bugs/three-failures-of-five.md) came before any voter could be dropped. | `ThreeFailuresOfFiveTest` |
+| C | The two that are gone may have saved a write with one of the three, whose disk may now be an old copy. | `TwoLostInPowerCutTest` |
+
+[A death and a restart among three](bugs/dead-then-restart.md) did not occur in this sample. `DeadThenRestartTest` has its expected failure.
+
+**Still to be traced.** In 20900007, on a cluster in two zones, the metadata had no leader after the loss of one disk, with the others running. That looks to be within the guarantees.
