@@ -1,5 +1,6 @@
 package org.harbinger.cluster;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
@@ -11,6 +12,9 @@ import org.harbinger.api.VersionRange;
  * <p>Each frame carries its sender's version, and a server takes it only once its own is as high. It raises its own only
  * after its data folder says so. So nothing of a new version reaches a server, or a folder, without that version. This
  * needs no group to have a majority.
+ *
+ * <p>A server whose disk will not take the version would be cut off for good. So after ten seconds it raises its own anyway, and
+ * {@link #requireSaved} keeps the folder as it was.
  */
 public interface Versions {
     /** The version of a server that has yet to hear its cluster's. */
@@ -21,6 +25,9 @@ public interface Versions {
 
     /** The number of the version in use, or {@link #UNKNOWN}. */
     int inUse();
+
+    /** Throws unless the folder has the version in use. Call it before each write, once its contents are settled. */
+    void requireSaved() throws IOException;
 
     /** Whether this server may send and store what {@code version} brings. A state machine asks its {@link Group} instead. */
     default boolean has(ClusterVersion version) {

@@ -1,5 +1,6 @@
 package org.harbinger.cluster.rpc;
 
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,7 @@ final class VersionNegotiation implements Versions {
         return frame.setVersion(inUse()).setOldestVersion(spoken.oldest()).setNewestVersion(spoken.newest());
     }
 
-    /** Whether a frame of this cluster may be taken. One with a higher version is not, until that has been saved. */
+    /** Whether a frame of this cluster may be taken. One with a higher version is not, until that has been saved or cannot be. */
     boolean admits(Frame frame) {
         int ours = inUse();
         int theirs = frame.getVersion();
@@ -40,6 +41,7 @@ final class VersionNegotiation implements Versions {
         }
         if (theirs > ours) {
             follow(theirs);
+            identity.stopWaitingIfStuck();
             return inUse() >= theirs;
         }
         VersionRange theySpeak = new VersionRange(frame.getOldestVersion(), frame.getNewestVersion());
@@ -68,7 +70,14 @@ final class VersionNegotiation implements Versions {
 
     @Override
     public int inUse() {
-        return Math.min(wanted, identity.savedVersion());
+        return Math.min(wanted, identity.usableVersion());
+    }
+
+    @Override
+    public void requireSaved() throws IOException {
+        if (inUse() > identity.savedVersion()) {
+            throw new IOException("the disk has yet to take cluster version " + inUse());
+        }
     }
 
     @Override

@@ -34,6 +34,9 @@ public final class ServerIdentity {
     private static final String DRAFT = "server.new";
     private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** As long as the log's write takes to count as hung. */
+    private static final long STUCK_NANOS = Duration.ofSeconds(10).toNanos();
+
     /** The cluster version of a folder from a release that had none. */
     private static final int FIRST_VERSION = 7;
 
@@ -48,7 +51,9 @@ public final class ServerIdentity {
     private volatile History history;
     private volatile boolean epochIsKnown;
     private volatile int savedVersion;
+    private volatile int unsavedVersion = Versions.UNKNOWN;
     private int version;
+    private long versionRaisedNanos;
 
     /** Completes once all changes so far are saved. */
     private CompletableFuture<Void> saved = CompletableFuture.allOf();
@@ -181,6 +186,20 @@ public final class ServerIdentity {
         return savedVersion;
     }
 
+    /** The {@link #savedVersion}, or a later one that the disk will not take. */
+    public int usableVersion() {
+        return Math.max(savedVersion, unsavedVersion);
+    }
+
+    /** Makes a version usable that the disk has long failed to take. A folder with no version at all must save one to join. */
+    public synchronized void stopWaitingIfStuck() {
+        if (savedVersion != Versions.UNKNOWN
+                && version > savedVersion
+                && host.clock().monotonicNanos() - versionRaisedNanos > STUCK_NANOS) {
+            unsavedVersion = version;
+        }
+    }
+
     public @Nullable Holder holderOf(String server) {
         return holders.get(server);
     }
@@ -244,6 +263,7 @@ public final class ServerIdentity {
     public synchronized CompletableFuture<Void> raiseVersion(int reached) {
         if (reached > version) {
             version = reached;
+            versionRaisedNanos = host.clock().monotonicNanos();
             change();
         }
         return saved;
@@ -253,6 +273,7 @@ public final class ServerIdentity {
     public synchronized CompletableFuture<Void> rejoinAt(long recovery, History joined) {
         version = Versions.UNKNOWN;
         savedVersion = Versions.UNKNOWN;
+        unsavedVersion = Versions.UNKNOWN;
         rejoinedEpoch = recovery;
         epoch = recovery;
         epochIsKnown = true;

@@ -53,7 +53,14 @@ public final class SharedLog {
         CompletableFuture<Void> begin() throws IOException;
     }
 
+    /** Asked before each write, which fails if this throws. */
+    @FunctionalInterface
+    public interface Permit {
+        void check() throws IOException;
+    }
+
     private final Host host;
+    private final Permit permit;
     private final int segmentBytes;
     private final LongConsumer askForCheckpoint;
 
@@ -79,7 +86,8 @@ public final class SharedLog {
     private volatile @Nullable Attempt attempt;
 
     /** Goes on where {@code recovery} ended. {@code askForCheckpoint} gets a group's id, on any thread. */
-    public SharedLog(Host host, LogRecovery recovery, int segmentBytes, LongConsumer askForCheckpoint) {
+    public SharedLog(Host host, LogRecovery recovery, int segmentBytes, LongConsumer askForCheckpoint, Permit permit) {
+        this.permit = permit;
         this.host = host;
         this.segmentBytes = segmentBytes;
         this.askForCheckpoint = askForCheckpoint;
@@ -230,6 +238,7 @@ public final class SharedLog {
             }
             attempt = new Attempt(host.clock().monotonicNanos(), new AtomicBoolean());
             try {
+                permit.check();
                 write.begin().whenComplete((_, failure) -> synced(write, next, failure));
             } catch (IOException failure) {
                 retry(write, next, failure);

@@ -268,9 +268,17 @@ public final class MetadataCache {
     }
 
     private synchronized CompletableFuture<Topology> save() {
-        lastSave = lastSave.handle((_, _) -> topology)
-                .thenComposeAsync(due -> file.save(due).thenApply(_ -> due), host.fileWork());
+        lastSave = lastSave.handle((_, _) -> topology).thenComposeAsync(this::saveNow, host.fileWork());
         return lastSave;
+    }
+
+    private CompletableFuture<Topology> saveNow(Topology due) {
+        try {
+            rpc.versions().requireSaved();
+        } catch (IOException unsaved) {
+            return CompletableFuture.failedFuture(unsaved);
+        }
+        return file.save(due).thenApply(_ -> due);
     }
 
     private void saveSoon() {
