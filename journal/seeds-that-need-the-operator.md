@@ -5,9 +5,9 @@ We read the traces of those two and of seven more, on c11a8bfd. A seed's course 
 
 | Seed | Step | Faults before it | Wait |
 |---|---|---|---|
-| 15000012 | Go on, twice | The founder is wiped, and all lose power 4 s after it starts, before it has joined. Later, a power cut beside two lost servers that were not yet removed. | A |
+| 15000012 | Go on, twice | The founder is wiped while all are stopped, and all lose power 4 s after they return. Later, a power cut beside two lost servers that were not yet removed. | A |
 | 20900007 | Forced | Two of a group's five are destroyed. A third is suspended, and a fourth stopped, 1.4 s later. | B |
-| 20900007 | Go on, twice | One server that has held the metadata is wiped, and no other fault is logged. | Not explained |
+| 20900007 | Go on, twice | The founder starts on a wiped disk while all the others are stopped. | A |
 | 29880084 | Forced | Two of five are destroyed, and all lose power 3 s later. | C |
 | 30000019 | Go on, then forced | Two of five are destroyed as all lose power. | A, C |
 | 3, 11 | Go on | One disk is wiped while all are stopped. | A |
@@ -21,4 +21,4 @@ We read the traces of those two and of seven more, on c11a8bfd. A seed's course 
 
 [A death and a restart among three](bugs/dead-then-restart.md) did not occur in this sample. `DeadThenRestartTest` has its expected failure.
 
-**Still to be traced.** In 20900007, on a cluster in two zones, the metadata had no leader after the loss of one disk, with the others running. That looks to be within the guarantees.
+**Outcome.** Each step in the sample is one of these known waits. Wait A is by far the most common.
