@@ -3,6 +3,7 @@ package org.harbinger.index.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
