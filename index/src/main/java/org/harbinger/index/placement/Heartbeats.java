@@ -115,13 +115,13 @@ final class Heartbeats {
 
     /** Whether {@code heir} can be elected without waiting for a slow disk. Its group serves nothing until it is. */
     boolean canBeElectedQuickly(String heir, List<String> voters) {
-        List<String> quick = voters.stream().filter(this::hasQuickDisk).toList();
+        List<String> quick = voters.stream().filter(this::votesQuickly).toList();
         return quick.contains(heir) && 2 * quick.size() > voters.size();
     }
 
-    private boolean hasQuickDisk(String server) {
+    private boolean votesQuickly(String server) {
         Heard last = heard.get(server);
-        return last != null && !last.heartbeat().getDiskSlow();
+        return last != null && isAlive(server) && !last.heartbeat().getDiskSlow();
     }
 
     boolean isAlive(String server) {

@@ -3,6 +3,8 @@ package org.harbinger.index.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -10,6 +12,26 @@ import org.junit.jupiter.api.Test;
 @Tag("fast")
 class SlowDiskLeadersTest {
     private final TestCluster cluster = new TestCluster(1, 3);
+
+    @Test
+    void shouldNotCountOnTheVoteOfADeadServer() {
+        cluster.register(10);
+        cluster.runSeconds(120);
+        cluster.settle();
+        cluster.machine(cluster.running().get(1)).disk().slow(Duration.ofSeconds(2));
+        cluster.machine(cluster.running().getLast()).crash();
+        cluster.runSeconds(1);
+
+        Map<Long, String> firstLeaders = new HashMap<>();
+        for (int second = 0; second < 60; second++) {
+            cluster.runSeconds(1);
+            cluster.status().groups().stream()
+                    .filter(group -> !group.leader().isEmpty())
+                    .forEach(group -> assertThat(group.leader())
+                            .isEqualTo(firstLeaders.computeIfAbsent(group.id(), _ -> group.leader())));
+        }
+        assertThat(firstLeaders).hasSameSizeAs(cluster.status().groups());
+    }
 
     @Test
     void shouldGiveLeadsBackToAServerOnlyOnceItsDiskIsQuick() {
