@@ -9,4 +9,4 @@ A move through a fast server lost the push in the same way. One through a slow s
 **Fix.** Both dates are taken from the middle of the servers' times (`ServerClock.middleMillis`), which a minority cannot move.
 Allowing 2 s at every move was the other option. With true clocks it would have taken readings from the former place.
 
-**Test.** `MoveUnderSmallErrorTest` moves and pushes through each pair of servers, with one clock ahead or behind. Both cases failed before.
+**Test.** `MoveUnderSmallErrorTest` moves and pushes through each pair of servers, with one clock ahead or behind. Its first two cases failed before.

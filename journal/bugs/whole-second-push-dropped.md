@@ -4,6 +4,6 @@
 
 **Cause.** A push was compared with the last by its stated time, before that was widened to its second.
 
-**Fix.** If it differs, it disputes the last, as the rules say. The same goes for a repeat of a push that truly was earlier in that second.
+**Fix.** If it differs, it disputes the last, as the rules say. At first [a repeat did so too](repeat-in-same-second-blinds-sensor.md).
 
 **Test.** `ReadingOrderTest.aTimeInWholeSecondsMayBeLaterThanAPushInThatSecond`.

@@ -38,29 +38,38 @@ public final class UplinkSchedules {
      *
      * @param lastMillis the time that its latest push stated, or 0
      * @param asOfMillis the latest time as of which a push was said to be the newest, or 0
+     * @param secondTaken whether a push that states only the whole second of {@code lastMillis} has been taken as well
      */
-    public record Schedule(long lastMillis, long periodMillis, int trust, long asOfMillis) {
-        public static final Schedule NEVER_PUSHED = new Schedule(0, 0, 0, 0);
+    public record Schedule(long lastMillis, long periodMillis, int trust, long asOfMillis, boolean secondTaken) {
+        public static final Schedule NEVER_PUSHED = new Schedule(0, 0, 0, 0, false);
     }
 
     private final NarrowColumn lasts;
     private final NarrowColumn periods;
     private final NarrowColumn trusts;
     private final NarrowColumn asOfs;
+    private final NarrowColumn secondsTaken;
 
     public UplinkSchedules(int expectedSlots) {
         this(
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots),
+                new NarrowColumn(expectedSlots),
                 new NarrowColumn(expectedSlots));
     }
 
-    private UplinkSchedules(NarrowColumn lasts, NarrowColumn periods, NarrowColumn trusts, NarrowColumn asOfs) {
+    private UplinkSchedules(
+            NarrowColumn lasts,
+            NarrowColumn periods,
+            NarrowColumn trusts,
+            NarrowColumn asOfs,
+            NarrowColumn secondsTaken) {
         this.lasts = lasts;
         this.periods = periods;
         this.trusts = trusts;
         this.asOfs = asOfs;
+        this.secondsTaken = secondsTaken;
     }
 
     /** Whether a schedule can have these. */
@@ -74,10 +83,12 @@ public final class UplinkSchedules {
         periods.set(slot, schedule.periodMillis);
         trusts.set(slot, schedule.trust);
         asOfs.set(slot, schedule.asOfMillis);
+        setSecondTaken(slot, schedule.secondTaken);
     }
 
     public Schedule get(int slot) {
-        return new Schedule(lasts.get(slot), periods.get(slot), (int) trusts.get(slot), asOfs.get(slot));
+        return new Schedule(
+                lasts.get(slot), periods.get(slot), (int) trusts.get(slot), asOfs.get(slot), isSecondTaken(slot));
     }
 
     public long lastMillis(int slot) {
@@ -94,6 +105,14 @@ public final class UplinkSchedules {
 
     public void setAsOfMillis(int slot, long millis) {
         asOfs.set(slot, millis);
+    }
+
+    public boolean isSecondTaken(int slot) {
+        return secondsTaken.get(slot) != 0;
+    }
+
+    public void setSecondTaken(int slot, boolean taken) {
+        secondsTaken.set(slot, taken ? 1 : 0);
     }
 
     /**
@@ -138,7 +157,7 @@ public final class UplinkSchedules {
         } else if (trust == 0) {
             periodMillis = gapMillis;
         }
-        set(slot, new Schedule(atMillis, periodMillis, trust, known.asOfMillis));
+        set(slot, new Schedule(atMillis, periodMillis, trust, known.asOfMillis, known.secondTaken));
         return forGap;
     }
 
@@ -164,6 +183,6 @@ public final class UplinkSchedules {
 
     /** A copy that later writes to this do not change. */
     public UplinkSchedules copy() {
-        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy());
+        return new UplinkSchedules(lasts.copy(), periods.copy(), trusts.copy(), asOfs.copy(), secondsTaken.copy());
     }
 }

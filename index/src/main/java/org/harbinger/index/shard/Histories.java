@@ -73,7 +73,12 @@ final class Histories {
         if (pushed.getLastMs() > state.uplinks.lastMillis(slot)) {
             state.uplinks.set(
                     slot,
-                    new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust(), pushed.getAsOfMs()));
+                    new Schedule(
+                            pushed.getLastMs(),
+                            pushed.getPeriodMs(),
+                            pushed.getTrust(),
+                            pushed.getAsOfMs(),
+                            pushed.getSecondTaken()));
         }
         return true;
     }

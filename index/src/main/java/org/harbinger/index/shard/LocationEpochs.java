@@ -56,7 +56,8 @@ public final class LocationEpochs {
             if (carried.getPushed().getLastMs() != 0) {
                 left.getPushedBuilder()
                         .setLastMs(carried.getPushed().getLastMs())
-                        .setAsOfMs(carried.getPushed().getAsOfMs());
+                        .setAsOfMs(carried.getPushed().getAsOfMs())
+                        .setSecondTaken(carried.getPushed().getSecondTaken());
             }
         }
         LocationEpoch stay = current(carried);

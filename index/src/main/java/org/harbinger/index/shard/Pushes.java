@@ -172,6 +172,10 @@ final class Pushes {
 
     /** Takes a push that is later than the sensor's last, and says whether it was the newest. */
     static boolean take(ShardState state, int slot, Push push, double value, long nowMillis) {
+        long lastMillis = state.uplinks.lastMillis(slot);
+        boolean sameSecond = lastMillis / 1_000 == push.getTakenAtMs() / 1_000;
+        state.uplinks.setSecondTaken(
+                slot, sameSecond && (lastMillis % 1_000 == 0 || state.uplinks.isSecondTaken(slot)));
         Use use = note(state, slot, push, value);
         Observation seen = observationIn(push, Source.PUSHED, value, nowMillis);
         Order order = ReadingOrder.admit(state, slot, seen);
@@ -193,10 +197,13 @@ final class Pushes {
         return new Observation(source, value, new TimeInterval(dateMillis, latestMillis), dateMillis, nowMillis);
     }
 
-    /** Whether a push has a time in whole seconds, and the sensor's last has a finer one within that second. */
+    /** Whether a push is the first with its time in whole seconds, and the sensor's last has a finer one within that second. */
     private static boolean mayFollowLast(ShardState state, int slot, Push push) {
         long earlierMillis = state.uplinks.lastMillis(slot) - push.getTakenAtMs();
-        return push.getTakenAtMs() % 1_000 == 0 && 0 < earlierMillis && earlierMillis < 1_000;
+        return push.getTakenAtMs() % 1_000 == 0
+                && 0 < earlierMillis
+                && earlierMillis < 1_000
+                && !state.uplinks.isSecondTaken(slot);
     }
 
     /**
@@ -207,7 +214,11 @@ final class Pushes {
      */
     private static boolean takeRepeat(ShardState state, int slot, Push push, double value, long nowMillis) {
         NewestObservation known = state.newest.get(slot);
-        if (known != null && !known.says(value) && mayFollowLast(state, slot, push)) {
+        boolean mayFollow = mayFollowLast(state, slot, push);
+        if (mayFollow) {
+            state.uplinks.setSecondTaken(slot, true);
+        }
+        if (known != null && !known.says(value) && mayFollow) {
             ReadingOrder.admit(state, slot, observationIn(push, Source.MIXED, value, nowMillis));
             if (known.source() == Source.PUSHED) {
                 // Both are pushes, so one with a later time still follows them.

@@ -89,7 +89,8 @@ record SensorRows(
                     .setLastMs(schedule.lastMillis())
                     .setPeriodMs(schedule.periodMillis())
                     .setTrust(schedule.trust())
-                    .setAsOfMs(schedule.asOfMillis());
+                    .setAsOfMs(schedule.asOfMillis())
+                    .setSecondTaken(schedule.secondTaken());
         }
         LastReport report = pushNumbers.lastReport(slot);
         if (report != null) {

@@ -280,7 +280,13 @@ public final class ShardState {
                 slot, sameKind && pushed.getWaiting() && !carried.getModel().isEmpty());
         pushNumbers.setLastReport(slot, sameKind && pushed.hasReport() ? pushed.getReport() : null);
         uplinks.set(
-                slot, new Schedule(pushed.getLastMs(), pushed.getPeriodMs(), pushed.getTrust(), pushed.getAsOfMs()));
+                slot,
+                new Schedule(
+                        pushed.getLastMs(),
+                        pushed.getPeriodMs(),
+                        pushed.getTrust(),
+                        pushed.getAsOfMs(),
+                        pushed.getSecondTaken()));
     }
 
     /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */

@@ -13,6 +13,9 @@ final class Offsets {
     /** Clocks under NTP differ by less. */
     private static final long NOISE_MILLIS = 10;
 
+    /** Far more than clocks under NTP differ by. */
+    private static final long OFF_MILLIS = 100;
+
     /** Five rounds of questions. */
     private static final long KEPT_MILLIS = 10_000;
 
@@ -40,10 +43,20 @@ final class Offsets {
                 .build();
     }
 
-    /** What a time lacks to the middle one, or to the later of two in the middle. */
-    long toMiddleMillis(long lead, long nowMillis) {
-        long[] all = sortedFrom(lead, nowMillis);
-        return all[all.length / 2];
+    /**
+     * What a time lacks to the middle of all servers' times. Those that were not heard may lie on either side, so the middle is known
+     * only within bounds. The figure stays as near to {@code lastMillis} as those allow.
+     */
+    long toMiddleMillis(long lead, long lastMillis, int servers, long nowMillis) {
+        long[] heard = sortedFrom(lead, nowMillis);
+        int upper = Math.min(Math.max(servers, heard.length) / 2, heard.length - 1);
+        return Math.clamp(lastMillis, heard[heard.length - 1 - upper], heard[upper]);
+    }
+
+    /** Whether a time seems far enough from the middle that all servers should be asked. */
+    boolean seemsOff(long lead, long nowMillis) {
+        ClockError error = errorOf(lead, nowMillis);
+        return Math.max(error.getAheadMs(), error.getBehindMs()) > OFF_MILLIS;
     }
 
     private synchronized long[] sortedFrom(long lead, long nowMillis) {

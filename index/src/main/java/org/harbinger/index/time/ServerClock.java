@@ -365,7 +365,7 @@ public final class ServerClock implements Clock {
         error = witnesses.errorOf(ownStands ? own : time.lead()).toBuilder()
                 .setGuessedAheadMs(others.guessedAheadMillis(vote, time))
                 .build();
-        toMiddleMillis = witnesses.toMiddleMillis(ownStands ? own : time.lead());
+        toMiddleMillis = witnesses.toMiddleMillis(ownStands ? own : time.lead(), toMiddleMillis);
         disputed = !time.confirmed() && others.anyDiffersFrom(own);
         // Only a pair can afford to ask so often.
         boolean borrowed = goesByOthers && !time.confirmed() && heard.answers().size() == 1;

@@ -72,6 +72,7 @@ final class Witnesses {
                 heard -> {
                     // It takes most wall clocks to move the time ahead.
                     boolean differs = heard.anyDiffersFrom(ownLeadMillis)
+                            || offsets.seemsOff(ownLeadMillis, monotonicMillis.getAsLong())
                             || !Agreement.isNear(ownLeadMillis, time.lead())
                             || wallLeadMillis - ownLeadMillis >= Agreement.APART_MILLIS;
                     boolean polls = !time.confirmed()
@@ -92,8 +93,8 @@ final class Witnesses {
     }
 
     /** By the same. */
-    long toMiddleMillis(long leadMillis) {
-        return offsets.toMiddleMillis(leadMillis, monotonicMillis.getAsLong());
+    long toMiddleMillis(long leadMillis, long lastMillis) {
+        return offsets.toMiddleMillis(leadMillis, lastMillis, rpc.addresses().size(), monotonicMillis.getAsLong());
     }
 
     private List<String> others() {

@@ -44,7 +44,7 @@ class EveryFieldTest {
               reading { value: 7 seq: 88 taken_at_ms: LATELY }
               stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER
                 visited { lat: 51.50003 lon: -0.12 } }
-              pushed { as_of_ms: LATELY numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 }
+              pushed { as_of_ms: LATELY numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 second_taken: true }
               reporting { may_hold_arm: true offender: true abandoned_arms: 1
                 origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
               newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }

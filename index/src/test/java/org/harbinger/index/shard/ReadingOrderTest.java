@@ -319,6 +319,27 @@ class ReadingOrderTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"12, 12, false", "NaN, out of service, false", "12, 12, true"})
+    void aRepeatInWholeSecondsDoesNotDisputeWhatFollowedIt(double value, String evidence, boolean afterAWill) {
+        long secondMillis = dock.nowMillis / 1_000 * 1_000 + 1_000;
+        dock.run(5_000);
+
+        for (int time = 0; time < 2; time++) {
+            if (afterAWill) {
+                dock.push(OUT, secondMillis + 100);
+            }
+            dock.push(0, secondMillis);
+            dock.push(3, secondMillis + 200);
+            dock.push(value, secondMillis + 400);
+            assertThat(dock.evidence()).isEqualTo(evidence);
+        }
+
+        dock.push(OUT, secondMillis + 1_200);
+        dock.push(0, secondMillis + 1_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @ParameterizedTest
     @CsvSource({"12, 0, unchecked", "NaN, 0, out of service", "12, 1000, out of service"})
     void aTimeInWholeSecondsMayBeLaterThanAPushInThatSecond(double value, long earlierMillis, String evidence) {
         dock.push(OUT, dock.nowMillis);

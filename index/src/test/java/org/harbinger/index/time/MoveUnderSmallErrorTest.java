@@ -8,19 +8,27 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** One clock of three is off by too little to be outvoted, and a sensor that only pushes is moved. */
+/** A minority of clocks is off by too little to be outvoted, and a sensor that only pushes is moved. */
 class MoveUnderSmallErrorTest {
-    private final TestCluster cluster = new TestCluster(1, 3);
+    private TestCluster cluster;
 
     @ParameterizedTest
-    @ValueSource(ints = {-1_500, 1_500})
-    void shouldTakeExactlyThePushesFromAfterTheMoveThroughAnyServers(int errorMillis) {
-        cluster.machine("s2").losePower();
-        cluster.machine("s2").clock().jump(Duration.ofMillis(errorMillis));
-        cluster.start("s2");
-        cluster.runSeconds(10);
+    @CsvSource({"3, 0, -1500", "3, 0, 1500", "3, 1, -1500", "3, 1, 1500", "5, 2, -1500", "5, 2, 1500", "7, 0, 1500"})
+    void shouldTakeExactlyThePushesFromAfterTheMoveThroughAnyServers(int size, int dead, int errorMillis) {
+        cluster = new TestCluster(1, size);
+        List<String> servers = cluster.running();
+        put("s0", "first", 51.5);
+        for (String wrong : servers.subList(size / 2 + 1, size)) {
+            cluster.machine(wrong).losePower();
+            cluster.machine(wrong).clock().jump(Duration.ofMillis(errorMillis));
+            cluster.start(wrong);
+            cluster.runSeconds(10);
+        }
+        cluster.settle();
+        servers.subList(0, dead).forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(16);
 
         for (String mover : cluster.running()) {
             for (String taker : cluster.running()) {

@@ -1,0 +1,13 @@
+# A server with a true clock dated a move by its peer's fast one
+
+**How it showed.** An independent check of the order of readings found it on real servers, with `lab/bugs/writes/fast_peer_drops_push_after_move.py`.
+Of three servers one was 1.7 s ahead and one dead. A push just after a move was acknowledged and dropped, though both went through the true one.
+
+**Cause.** [An earlier fix](slow-server-drops-push-after-move.md) took the middle of the servers that answered, and the later of two. Wrong clocks need not be a minority of those.
+
+**Fix.** The middle is that of all servers. Those that were not heard may lie on either side, which leaves a range, and a server keeps its last correction while that is in the range.
+So a minority never moves a true clock, and a wrong one stays corrected when others die. In a cluster of over five, a server that seems over 100 ms off asks all the others.
+
+**Left.** A server that is up to 2 s off, and has heard no majority of true clocks since it started, dates moves by its own time. That is always so in a pair.
+
+**Test.** Three cases of `MoveUnderSmallErrorTest` with dead servers failed before, and so did the one with seven servers.
