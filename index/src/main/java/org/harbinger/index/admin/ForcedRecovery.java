@@ -129,7 +129,7 @@ final class ForcedRecovery {
 
     /** See {@link Admin#forceRecovery}. */
     CompletableFuture<List<String>> run() {
-        return recover().thenCompose(report -> succession.conclude(report, deadline()));
+        return recover().thenCompose(report -> succession.conclude(report, deadline(), this::requireCaller));
     }
 
     private CompletableFuture<List<String>> recover() {
@@ -319,18 +319,23 @@ final class ForcedRecovery {
         });
     }
 
-    /** A step that gives something up. It needs the caller's token to be in force, or else the next that the caller chose. */
+    /** A step that gives something up. */
     private CompletableFuture<Topology> editAsCaller(Function<Topology, List<Entry>> change) {
         return metadata.edit(deadline(), seen -> {
-            try {
-                if (!seen.operatorTokenHash().equals(newTokenHash)) {
-                    arrival.requireToken(seen.operatorTokenHash());
-                }
-            } catch (Refusal replaced) {
-                throw epoch == 0 ? replaced : replaced.inDoubt();
-            }
+            requireCaller(seen);
             return change.apply(seen);
         });
+    }
+
+    /** Refuses unless the caller's token is in force, or else the next that the caller chose. */
+    private void requireCaller(Topology seen) {
+        try {
+            if (!seen.operatorTokenHash().equals(newTokenHash)) {
+                arrival.requireToken(seen.operatorTokenHash());
+            }
+        } catch (Refusal replaced) {
+            throw epoch == 0 ? replaced : replaced.inDoubt();
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
@@ -65,13 +66,19 @@ final class Succession {
     }
 
     /** Resumes the gateways if the operator has confirmed it, and adds to the report how they stand. */
-    CompletableFuture<List<String>> conclude(List<String> report, RetryDeadline deadline) {
+    CompletableFuture<List<String>> conclude(
+            List<String> report, RetryDeadline deadline, Consumer<Topology> requireCaller) {
         if (!metadata.topology().cluster().getRepairs().hasOldCluster()) {
             return CompletableFuture.completedFuture(report);
         }
         CompletableFuture<String> line = saidToBeStopped
-                ? restores.distrustAgain(deadline)
-                        .thenCompose(_ -> metadata.edit(deadline, GatewayWrite::oldClusterStopped))
+                ? deadline.retry(metadata::refresh)
+                        .thenAccept(requireCaller)
+                        .thenCompose(_ -> restores.distrustAgain(deadline))
+                        .thenCompose(_ -> metadata.edit(deadline, seen -> {
+                            requireCaller.accept(seen);
+                            return GatewayWrite.oldClusterStopped(seen);
+                        }))
                         .thenApply(
                                 _ -> "The gateways that a recovery paused are resumed. Every budget counts as spent.")
                 : CompletableFuture.completedFuture(RecoveryReport.NEW_CLUSTER + " " + RecoveryReport.WAY_TO_RESUME);

@@ -29,18 +29,38 @@ class TokenReplacedInRecoveryTest {
         stopped.forEach(server -> cluster.machine(server).losePower());
         cluster.runSeconds(40);
         Topology before = cluster.node().topology();
-        Consumer<String> oldToken = hash -> {
-            if (!hash.equals(before.operatorTokenHash())) {
-                throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
-            }
-        };
 
-        CompletableFuture<?> recovery = new RequestArrival(cluster.node().clock(), 0, oldToken, Terms.NONE)
-                .during(() -> cluster.admin().forceRecovery(stopped, "", false));
+        CompletableFuture<?> recovery = recoverWithPresentToken(stopped, false);
         cluster.runSeconds(1);
         var _ = cluster.admin().setOperatorTokenHash("next"); // Its reply waits for the stuck shard.
 
         assertThat(cluster.refusal(recovery).code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
         assertThat(cluster.node().topology().epoch()).isEqualTo(before.epoch());
+    }
+
+    @Test
+    void shouldResumeNoGatewayOnceTheCallersTokenIsReplaced() {
+        cluster.settle();
+        List<String> lost = cluster.running().subList(1, 5);
+        lost.forEach(server -> cluster.machine(server).losePower());
+        cluster.await(cluster.admin().forceRecovery(lost, "first", false));
+
+        CompletableFuture<?> recovery = recoverWithPresentToken(List.of(), true);
+        cluster.await(cluster.admin().setOperatorTokenHash("next"));
+
+        assertThat(cluster.refusal(recovery).code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
+        assertThat(cluster.node().topology().cluster().getRepairs().hasOldCluster())
+                .isTrue();
+    }
+
+    private CompletableFuture<?> recoverWithPresentToken(List<String> lost, boolean oldClusterStopped) {
+        String present = cluster.node().topology().operatorTokenHash();
+        Consumer<String> check = hash -> {
+            if (!hash.equals(present)) {
+                throw new Refusal(Refusal.Code.UNAUTHORIZED, "replaced");
+            }
+        };
+        return new RequestArrival(cluster.node().clock(), 0, check, Terms.NONE)
+                .during(() -> cluster.admin().forceRecovery(lost, "", oldClusterStopped));
     }
 }
