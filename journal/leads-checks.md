@@ -24,6 +24,7 @@ So each is a *story* on a sensor of its own, repeated all through the run with e
 |---|---|
 | `--servers 3 --seed 62 --load 0.2 --plan calm:10,power-cut,freeze,each,old-cluster` | Nothing broken, in 30 faults, 3,653 writes and 20,769 contacts |
 | `--servers 6 --seed 63 --load 0.15 --heap 400m --founder --plan power-cut,shard-loss` | Only P27 broken: 4 of 2,771 searches outside faults ended over 1 s past `wait_ms`. We put that down to the machine's load, and did not trace it. |
+| `--servers 3 --seed 64 --load 0.15 --plan recovery,restore` | Nothing broken |
 
 The first run also hung in its verdict, with one worker left of its pool. The workers inherited the run's handler for SIGTERM, by which the pool ends them. We infer that this was the cause, and the handler is now taken off first.
 
