@@ -206,6 +206,15 @@ final class Pushes {
                 && !state.uplinks.isSecondTaken(slot);
     }
 
+    /** A source may share the clock that has stepped back. Its first pushes after that then seem earlier than its last before. */
+    private static boolean stepMayHideOrder(ShardState state, int slot, Push push) {
+        long lastMillis = state.uplinks.lastMillis(slot);
+        long earlierMillis = lastMillis - push.getTakenAtMs();
+        return 0 < earlierMillis
+                && earlierMillis <= EvidenceAge.SKEW_MILLIS
+                && Math.abs(state.time.getUndatedAtMs() - lastMillis) <= 2 * EvidenceAge.SKEW_MILLIS;
+    }
+
     /**
      * Takes a push that is no later than the sensor's last. If that is still the newest, but a removal, a recovery or a clock's step has
      * dropped its reading or its date, a repeat brings it back.
@@ -218,8 +227,14 @@ final class Pushes {
         if (mayFollow) {
             state.uplinks.setSecondTaken(slot, true);
         }
-        if (known != null && !known.says(value) && mayFollow) {
-            ReadingOrder.admit(state, slot, observationIn(push, Source.MIXED, value, nowMillis));
+        boolean stepped = known != null && known.when().isDated() && stepMayHideOrder(state, slot, push);
+        if (known != null && !known.says(value) && (mayFollow || stepped)) {
+            Observation seen = observationIn(push, Source.MIXED, value, nowMillis);
+            if (stepped) {
+                TimeInterval byEitherClock = new TimeInterval(seen.dateMillis(), state.uplinks.lastMillis(slot) + 1);
+                seen = new Observation(Source.MIXED, value, byEitherClock, seen.dateMillis(), nowMillis);
+            }
+            ReadingOrder.admit(state, slot, seen);
             if (known.source() == Source.PUSHED) {
                 // Both are pushes, so one with a later time still follows them.
                 NewestObservation both = requireNonNull(state.newest.get(slot));

@@ -34,6 +34,26 @@ class PushesUnderSmallErrorsTest {
                 .isEqualTo(7);
     }
 
+    /** Its source may share the server's clock. One from long before the step is surely earlier. */
+    @ParameterizedTest
+    @CsvSource({"2500, true", "20000, false"})
+    void shouldDoubtAPushAgainstOneThatASmallStepBackMayHaveDatedEarlier(long earlierMillis, boolean doubted) {
+        TestCluster cluster = new TestCluster(1, 1);
+        cluster.await(cluster.registry().put(DOCK.withDevice("", 0)));
+        long takenMillis = cluster.sim.nowMillis();
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 25, takenMillis)), ""));
+        cluster.machine(cluster.running().getFirst()).clock().jump(Duration.ofSeconds(-4));
+        cluster.sim.runFor(Duration.ofMillis(1_500));
+
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 0, takenMillis - earlierMillis)), ""));
+
+        cluster.runSeconds(10);
+        assertThat(cluster.search("s0", TestCluster.verifying(DOCK).withThresholds(0.9, 0))
+                        .rows()
+                        .label(0))
+                .isEqualTo(doubted ? Label.UNCHECKED : Label.PREDICTED_MATCH);
+    }
+
     @ParameterizedTest
     @CsvSource({"3, false", "30, true"})
     void shouldKeepAPushThroughOnlyASmallStepBack(int seconds, boolean undated) {
