@@ -4,18 +4,17 @@
 
 ## Too few contacts
 
-Seeds 10008824, 10880106, 15880109, 18880046 and 19880053 still failed, with 5.3 to 10.8 contacts a sensor-hour. The floor was wrong: it asked for reads that the ledgers forbid.
-It let a rest of 780 s run by the simulation's clock, but a ledger stands still while its shard has no leader, since no server can vouch for that time.
+Seeds 10008824, 10880106, 15880109, 18880046 and 19880053 still failed, with 5.3 to 10.8 contacts a sensor-hour. The floor seems to ask for reads that the ledgers forbid.
+It lets a rest of 780 s run by the simulation's clock, but a ledger stands still while its shard has no leader, since no server can vouch for that time.
 
 | Replacement | Verdict |
 |---|---|
 | Three quarters of what the ledgers allow | [Dropped before](burn-faults.md#false-alarms): a bug that keeps shards leaderless lowers its own bar. |
 | Count the rest in healthy time | Not built. Large clusters keep their leaders through most faults, so it would excuse too much. |
-| **Stop the rest's clock for the share of shards that have no leader, and only before the cluster is healthy again** | Built |
+| Stop the rest's clock for the share of shards that have no leader, and only before the cluster is healthy again | Built, and taken out again. All five seeds passed, and so did 10700024, 10003587, 10003673 and 10003543. But an independent check found it looser: the floor of 15 already allows for outages, and the excuse came from the product's own state. |
+| The same, with a second floor of 22 an hour for healthy time outside rests, where the ledgers allow 27.7 | Tried. Three seeds had 9.7, 19.0 and 20.0 in that time, over 476 s, 338 s and 1,150 s. We did not trace why, and a floor chosen to fit them would prove nothing. |
 
-The floor of 15 and the 780 s are as they were. A seed without a recovery or a restore has the same bar as before, and so has one whose shards keep their leaders through each rest.
-A bug that prolongs an outage still fails the 90 s deadline for health. `ReadinessTest` pins those cases. The check uses a timer that was already there, so no seed's run changed.
-All five seeds pass, and so do 10700024, 10003587, 10003673 and 10003543, which had failed alike.
+**So the check is as it was, and these seeds still fail.** The last figures mean that a real shortfall is not ruled out. The next step is to compute what each ledger allowed from the log of contacts.
 
 ## The operator gave up losses too readily
 

@@ -566,6 +566,7 @@ describe("the map page", { timeout: 300_000 }, () => {
     await sees("#health", "Impaired");
     await sees("#saved", "Not known");
     await sees("#budget", "Not known");
+    await sees("#rate", "Not known");
   });
 
   it("opens on the last server of three", async () => {

@@ -176,6 +176,7 @@ function showPurposes({ servers }) {
 }
 
 function showNoUsage() {
+  setText("rate", "Not known");
   setText("budget", "Not known");
   setText("budget-detail", "Part of the cluster is not answering, so its contacts cannot be counted.");
   for (const id of ["gateways", "purposes"]) byId(id).replaceChildren(element("li", {}, "Not known"));

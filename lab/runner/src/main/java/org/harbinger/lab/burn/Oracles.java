@@ -23,7 +23,6 @@ final class Oracles implements AutoCloseable {
     private final ReplicaCheck replicas;
     private final ClockCheck clocks;
     private final Editor editor;
-    private Runnable onLook = () -> {};
 
     /** {@code calm} says whether the cluster is over every fault. With {@code echoesLog}, the servers' logs still go to the standard error stream. */
     Oracles(Replay replay, RandomGenerator random, BooleanSupplier calm, boolean echoesLog) {
@@ -40,15 +39,7 @@ final class Oracles implements AutoCloseable {
         clocks = new ClockCheck(replay);
         Loop loop = replay.client().loop();
         var _ = loop.repeat(COMPARE_EVERY.toNanos(), replicas::look);
-        var _ = loop.repeat(ClockCheck.PERIOD.toNanos(), () -> {
-            clocks.look(calm.getAsBoolean());
-            onLook.run();
-        });
-    }
-
-    /** Runs this every 50 ms. A timer of its own would change every seed's run. */
-    void onEachLook(Runnable task) {
-        onLook = task;
+        var _ = loop.repeat(ClockCheck.PERIOD.toNanos(), () -> clocks.look(calm.getAsBoolean()));
     }
 
     /** Aims an edit at each end of a fault, and reads back after each episode. */

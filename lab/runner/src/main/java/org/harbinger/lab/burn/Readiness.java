@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import org.harbinger.lab.evidence.LoggedContact;
 
@@ -21,7 +20,7 @@ final class Readiness {
 
     /**
      * What a recovery or a restore costs a sensor: its second read comes after 910 s, and so is the first of the usual 130 s.
-     * The next one starts that wait again, so time that two of them share is excused once. It is on the ledgers' clock.
+     * The next one starts that wait again, so time that two of them share is excused once.
      */
     private static final long WIDE_REST_MILLIS = 780_000;
 
@@ -42,10 +41,7 @@ final class Readiness {
     private long endedCalmsMillis;
     private boolean calm;
     private long calmSinceMillis;
-    private int rests;
-    private long seenMillis;
-    private double restLeftMillis;
-    private double restedMillis;
+    private final List<Long> restsMillis = new ArrayList<>();
 
     Readiness(boolean isWide, LongSupplier nowMillis) {
         this.isWide = isWide;
@@ -60,23 +56,9 @@ final class Readiness {
 
     /** A recovery or a restore may have made every budget count as spent. */
     void budgetsSpent() {
-        rests++;
-        restLeftMillis = WIDE_REST_MILLIS;
+        restsMillis.add(nowMillis.getAsLong());
         waiting.forEach(this::endWait);
         waiting.replaceAll((_, _) -> calmMillis());
-    }
-
-    /**
-     * Call it often, for as long as the average is taken. A ledger stands still while its shard has no leader, and so does its
-     * rest. That is excused only while the cluster is not yet healthy, which has a deadline of its own.
-     */
-    void pass(DoubleSupplier shareOfShardsLed) {
-        long passedMillis = nowMillis.getAsLong() - seenMillis;
-        seenMillis += passedMillis;
-        if (restLeftMillis > 0) {
-            restedMillis += passedMillis;
-            restLeftMillis -= passedMillis * (calm ? 1 : shareOfShardsLed.getAsDouble());
-        }
     }
 
     void check(LoggedContact contact) {
@@ -89,15 +71,25 @@ final class Readiness {
         }
     }
 
-    /** Call it once, at the end. */
-    List<String> shortfalls(double contactsASensorHour) {
+    /** Call it once, at the end. The average is of the time until {@code endMillis}. */
+    List<String> shortfalls(double contactsASensorHour, long endMillis) {
         waiting.forEach(this::endWait);
         List<String> shortfalls = new ArrayList<>(starved);
-        double excusedMillis = isWide ? restedMillis : rests * REST_MILLIS;
-        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - excusedMillis / Workload.DURATION_MILLIS)) {
+        double restedMillis = isWide ? restedMillis(endMillis) : restsMillis.size() * REST_MILLIS;
+        if (contactsASensorHour < LEAST_CONTACTS_A_SENSOR_HOUR * (1 - restedMillis / Workload.DURATION_MILLIS)) {
             shortfalls.add("sensors were not driven hard: " + contactsASensorHour + " contacts a sensor-hour");
         }
         return shortfalls;
+    }
+
+    private double restedMillis(long endMillis) {
+        long restedMillis = 0;
+        long nextMillis = endMillis;
+        for (long fromMillis : restsMillis.reversed()) {
+            restedMillis += Math.clamp(nextMillis - fromMillis, 0, WIDE_REST_MILLIS);
+            nextMillis = Math.min(nextMillis, fromMillis);
+        }
+        return (double) restedMillis;
     }
 
     private void endWait(int sensor, long sinceMillis) {
