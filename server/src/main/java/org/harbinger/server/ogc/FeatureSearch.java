@@ -31,6 +31,9 @@ record FeatureSearch(SearchRoute.Index index) {
     /** Enough for one page to pass over about a million sensors. */
     private static final int MOST_SEARCHES = 500;
 
+    /** A search that may not wait leaves out a reading whose successor is being saved. That usually takes a few milliseconds. */
+    private static final int SAVING_WAIT_MILLIS = 2_000;
+
     private static final Projection EVERY_FIELD = Projection.USUAL.withFields(Field.values());
 
     // A page is held as rows, as features and twice as JSON. The search's own charge ends with its answer.
@@ -54,11 +57,16 @@ record FeatureSearch(SearchRoute.Index index) {
 
     /** Blocks. The standard cannot say that a page lacks features, so an incomplete answer is refused. {@code hold} charges bytes to the app. */
     Page find(Query query, String app, Loop loop, LongConsumer hold) {
-        return find(query, _ -> true, app, loop, hold);
+        return findSome(query, _ -> true, app, loop, hold);
     }
 
-    /** The same, for only some features. It searches on until it has one, since GDAL takes an empty page for the last. */
+    /** The same, for only some features, which may be chosen by their readings. */
     Page find(Query query, Predicate<Feature> wanted, String app, Loop loop, LongConsumer hold) {
+        return findSome(query.withWaitMillis(SAVING_WAIT_MILLIS), wanted, app, loop, hold);
+    }
+
+    /** It searches on until it has a feature, since GDAL takes an empty page for the last. */
+    private Page findSome(Query query, Predicate<Feature> wanted, String app, Loop loop, LongConsumer hold) {
         AtomicLong held = new AtomicLong();
         LongConsumer holdLargest = bytes -> hold.accept(Math.max(0, bytes - held.getAndAccumulate(bytes, Math::max)));
         Query asked = query;

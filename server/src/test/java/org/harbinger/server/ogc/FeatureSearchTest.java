@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.runtime.Cancellable;
@@ -48,6 +49,19 @@ class FeatureSearchTest {
         assertThat(search.find(FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce(), _ -> {})
                         .nextCursor())
                 .isNull();
+    }
+
+    @Test
+    void aSearchThatSelectsWaitsForReadingsThatAreBeingSaved() {
+        CompletableFuture<Query> asked = new CompletableFuture<>();
+        FeatureSearch search = new FeatureSearch((query, _, _) -> {
+            asked.complete(query);
+            return CompletableFuture.completedFuture(new Answer(Counts.NONE, 0, new Rows(0), true, List.of(), null, 0));
+        });
+
+        search.find(FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), _ -> true, "gis", new AtOnce(), _ -> {});
+
+        assertThat(asked.join().waitMillis()).isPositive();
     }
 
     private static final class AtOnce implements Loop {

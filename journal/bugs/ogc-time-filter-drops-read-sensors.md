@@ -1,0 +1,10 @@
+# A layer that is filtered by time lacks the sensors that are being read
+
+An independent check of the connectors found it on real processes, and `lab/bugs/inputs/ogc-time-filter-drops-read-sensors.py` shows it.
+
+**Cause.** A search that may not wait leaves out a reading whose successor is being saved. The filter took such a sensor for one that was never read.
+
+**Fix.** A search that selects by time may wait 2 s for the saving. It still reads no sensor.
+A saving that a fault holds up for longer can still hide its sensor. Refusing that page needs a mark on the row, which today looks like that of a sensor with only a history.
+
+**Test.** `FeatureSearchTest.aSearchThatSelectsWaitsForReadingsThatAreBeingSaved`.
