@@ -28,6 +28,9 @@ final class Labels {
     private static final Set<String> LIKELY_NAMES =
             Set.of("field", "key", "series", "topic", "measurement", "attribute", "signal");
 
+    /** InfluxDB's name for the quantity, which means nothing else. */
+    private static final String SURE_NAME = "_field";
+
     /** The rows under one word. Four in five of their values lie from {@code low} to {@code high}. */
     private record Run(long line, long fromMillis, long toMillis, boolean isSteady, double low, double high) {
         boolean isBeside(Run other) {
@@ -50,7 +53,7 @@ final class Labels {
             int position = layout.others().get(index);
             ColumnName name = layout.names().get(position);
             if (text.isEmpty()
-                    || !Character.isLetter(text.charAt(0))
+                    || !(Character.isLetter(text.charAt(0)) || text.startsWith("/"))
                     || layout.filters().containsKey(position)) {
                 continue;
             }
@@ -65,7 +68,7 @@ final class Labels {
         return Arrays.copyOf(hashes, columns.size());
     }
 
-    void requireOneQuantity(String sensor, int column, IntUnaryOperator labelOfRow, Rows rows) {
+    void requireOneQuantity(String sensor, boolean hasTwoStates, int column, IntUnaryOperator labelOfRow, Rows rows) {
         Map<Integer, IntArrayList> byLabel = new LinkedHashMap<>();
         for (int row : rows.order) {
             byLabel.computeIfAbsent(labelOfRow.applyAsInt(row), _ -> new IntArrayList())
@@ -85,9 +88,11 @@ final class Labels {
             for (Run other : runs.subList(i + 1, runs.size())) {
                 boolean areApart = one.high < other.low || other.high < one.low;
                 boolean repeats = one.toMillis > one.fromMillis || other.toMillis > other.fromMillis;
-                if (isLikely
-                        ? one.isBeside(other) || (repeats && areApart)
-                        : one.isBeside(other) && areApart && one.isSteady && other.isSteady) {
+                boolean keepPace = one.isBeside(other) && one.isSteady && other.isSteady;
+                boolean levelsDiffer = isLikely ? one.isBeside(other) || (repeats && areApart) : keepPace && areApart;
+                // The two states of a timer keep pace too, but each under a word of its own.
+                boolean statesDiffer = isLikely && keepPace && (one.low < one.high || other.low < other.high);
+                if (name.text().equals(SURE_NAME) || (hasTwoStates ? statesDiffer : levelsDiffer)) {
                     throw new BadFile("the " + name.text() + " of sensor " + sensor + " differs on lines " + one.line
                             + " and " + other.line
                             + ", and seems to tell two quantities apart; choose the rows to learn from with --where '"

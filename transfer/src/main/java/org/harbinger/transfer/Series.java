@@ -53,7 +53,7 @@ final class Series {
         }
     }
 
-    private void requireOneQuantity(String id, Labels judge, int[] order, double[] readings) {
+    private void requireOneQuantity(String id, Kind kind, Labels judge, int[] order, double[] readings) {
         for (int column = 0; column < labels.size(); column++) {
             IntArrayList known = labels.get(column);
             if (known.size() > 1) {
@@ -61,6 +61,7 @@ final class Series {
                         IntArrayList.toList(IntStream.of(order).filter(row -> !Double.isNaN(readings[row])));
                 judge.requireOneQuantity(
                         id,
+                        kind.family() == Family.TWO_STATE,
                         column,
                         row -> known.getInt(Math.min(row, known.size() - 1)),
                         new Labels.Rows(read, row -> readings[row], timesMillis::getLong, lines::getLong));
@@ -87,9 +88,7 @@ final class Series {
         double[] readings = readings(sensor, kind, judge, report);
         int[] order = IntStream.range(0, lines.size()).toArray();
         IntArrays.stableSort(order, (a, b) -> Long.compare(timesMillis.getLong(a), timesMillis.getLong(b)));
-        if (kind.family() != Family.TWO_STATE) { // The two states of a timer would pass for two quantities.
-            requireOneQuantity(sensor.id(), judge.labels, order, readings);
-        }
+        requireOneQuantity(sensor.id(), kind, judge.labels, order, readings);
         LongArrayList keptMillis = new LongArrayList(order.length);
         DoubleArrayList keptValues = new DoubleArrayList(order.length);
         int count = 0;

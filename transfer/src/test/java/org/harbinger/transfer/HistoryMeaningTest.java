@@ -496,6 +496,17 @@ class HistoryMeaningTest {
         assertThat(desk.registry.models).hasSize(1);
     }
 
+    @Test
+    void theLastRowsOfTwoFieldsAndTopicsWithASlashAreTwoQuantities() throws IOException {
+        Desk desk = desk();
+        String fields = "id,time,value,_field\n" + rows(1, 5, _ -> "3.6,battery") + rows(1, 300, _ -> "0.4,level");
+        String topics =
+                "id,time,value,topic\n" + rows(24, 3600, _ -> "3.6,/battery") + rows(144, 601, _ -> "0.4,/level");
+
+        assertThatThrownBy(() -> desk.loadHistory(fields)).hasMessageContaining("--where '_field=");
+        assertThatThrownBy(() -> desk.loadHistory(topics)).hasMessageContaining("--where 'topic=");
+    }
+
     private static String rows(int count, int gapSeconds, IntFunction<String> rest) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(n ->
