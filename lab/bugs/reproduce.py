@@ -24,6 +24,7 @@ OLD_RELEASES = {
     "restore_wipes_readings_after_upgrade": "aa481e6",
     "old_backup_drops_push_after_out_of_service": "6146ec24",
     "bridge_redates_held_uplink_in_upgrade": "6146ec24",
+    "gbfs_correction_lost_after_finalize": "6146ec24",
     "recovery_after_missed_finalize_splits_cluster": "6146ec24",
     "replaced_token_takes_upgraded_cluster": "6146ec24",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",

@@ -115,6 +115,24 @@ final class Track {
         lastMillis = timeMillis;
     }
 
+    /** Gives the last reading another value. The means and extremes move with it. */
+    void correct(double right) {
+        if (right == value) {
+            return;
+        }
+        if (gapSeconds[0] == 0) {
+            anchorValue = Maths.narrow(right);
+        } else {
+            float step = Maths.narrow(steps[0] + right - value);
+            for (int i = 0; i < SWINGS; i++) {
+                moved[i] = Math.max(0, moved[i] - Math.abs(steps[0])) + Math.abs(step);
+            }
+            steps[0] = step;
+        }
+        heldSeconds = 0;
+        value = right;
+    }
+
     /** Takes a reading of the same value, and leaves the gaps and the swing as they were. */
     void hold(long timeMillis) {
         updateTimeInState(ageMillis(timeMillis) / 1000f, false);

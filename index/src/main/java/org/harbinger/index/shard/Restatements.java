@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -18,7 +19,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/restated-readings.md.
  */
 final class Restatements {
+    /** In place of an {@code as_of}: the last push is from before there were any, so it may be a feed's or another source's. */
+    private static final long UNKNOWN_SOURCE = 1;
+
     private Restatements() {}
+
+    /** Call it when a shard begins to take {@code as_of}. */
+    static void noteEarlierPushes(ShardState state) {
+        for (int slot = 0; slot < state.table.slots(); slot++) {
+            if (state.table.isLive(slot) && state.uplinks.lastMillis(slot) != 0) {
+                state.uplinks.setAsOfMillis(slot, UNKNOWN_SOURCE);
+            }
+        }
+    }
 
     /** Null if the push's own time decides its fate. */
     static @Nullable PushFate apply(ShardState state, int slot, Push push, double value, long nowMillis) {
@@ -27,6 +40,8 @@ final class Restatements {
         if (asOfMillis == 0) {
             if (push.getTakenAtMs() > lastMillis) {
                 state.uplinks.setAsOfMillis(slot, 0);
+            } else if (push.hasValue() && state.uplinks.asOfMillis(slot) > UNKNOWN_SOURCE) {
+                keepBehindClosure(state, slot, value, push.getTakenAtMs() - push.getAheadMs());
             }
             return null;
         }
@@ -39,6 +54,12 @@ final class Restatements {
         }
         NewestObservation known = state.newest.get(slot);
         boolean differs = known != null && !known.says(value);
+        if (lastAsOfMillis == UNKNOWN_SOURCE && latestMillis(push) < lastMillis) {
+            if (known != null && differs && known.source() == Source.PUSHED && asOfMillis >= lastMillis) {
+                dispute(state, slot, known);
+            }
+            return PushFate.PUSH_FATE_KNOWN;
+        }
         if (asOfMillis <= lastAsOfMillis) {
             boolean isNewValue = push.hasValue() && push.getTakenAtMs() > lastMillis;
             return differs && !isNewValue ? PushFate.PUSH_FATE_KNOWN : null;
@@ -59,6 +80,19 @@ final class Restatements {
         return PushFate.PUSH_FATE_KNOWN;
     }
 
+    /** Puts a value from before a closure into the model, as if it had come in order, so that no reopening goes back behind it. */
+    private static void keepBehindClosure(ShardState state, int slot, double value, long dateMillis) {
+        NewestObservation known = state.newest.get(slot);
+        Forecaster forecaster = state.contents.forecaster();
+        if (known != null
+                && state.table.has(slot, SensorTable.ANSWERED_OUT)
+                && dateMillis < known.when().earliestMillis()
+                && dateMillis > Math.max(forecaster.lastReadMillis(slot), state.table.takenAtMillis(slot))
+                && !state.locationEpochs.rulesOut(slot, dateMillis)) {
+            forecaster.observe(slot, value, dateMillis);
+        }
+    }
+
     /** A time in whole seconds stands for any moment of that second. */
     private static long latestMillis(Push push) {
         return push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
@@ -76,7 +110,15 @@ final class Restatements {
         state.uplinks.setLastMillis(slot, 0);
         state.newest.set(slot, null);
         state.locationEpochs.correct(slot, nowMillis);
-        return Pushes.take(state, slot, push, value, nowMillis);
+        Forecaster forecaster = state.contents.forecaster();
+        long modelMillis = forecaster.lastReadMillis(slot);
+        byte[] model = forecaster.exportModel(slot);
+        boolean taken = Pushes.take(state, slot, push, value, nowMillis);
+        if (taken && push.hasValue() && forecaster.lastReadMillis(slot) == modelMillis) {
+            // The model has taken it for a second reading, and so for a change in no time.
+            forecaster.importCorrected(slot, model, value);
+        }
+        return taken;
     }
 
     private static void dispute(ShardState state, int slot, NewestObservation known) {

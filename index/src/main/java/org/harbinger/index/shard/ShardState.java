@@ -200,6 +200,7 @@ public final class ShardState {
         saferRules = true;
         contents.forecaster().learnBy(LearningRules.CURRENT);
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
+        Restatements.noteEarlierPushes(this);
         UnrecordedMoves.note(this);
     }
 

@@ -121,6 +121,24 @@ class RestatedReadingsTest {
         assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
     }
 
+    @Test
+    void aReopeningDoesNotTakeBackAPlainPushThatArrivedAfterTheClosure() {
+        push(said("d", 20, 900, 910), said("d", CLOSED, 930, 930));
+        push(said("d", 0, 920, 920).asOf(0));
+        assertThat(label()).isEqualTo(Label.REJECTED);
+
+        push(said("d", CLOSED, 940, 940), said("d", 20, 900, 950));
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    void aCorrectionIsNoJump() {
+        push(said("d", 0, 940, 950));
+        push(said("d", 20, 940, 960));
+
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
     private void place(String id, double lat) {
         cluster.await(cluster.registry().put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
     }

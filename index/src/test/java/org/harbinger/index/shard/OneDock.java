@@ -50,7 +50,12 @@ final class OneDock {
     }
 
     PushFate push(double value, long takenMillis) {
+        return push(value, takenMillis, 0);
+    }
+
+    PushFate push(double value, long takenMillis, long asOfMillis) {
         Push.Builder push = Push.newBuilder()
+                .setAsOfMs(asOfMillis)
                 .setId("s")
                 .setTakenAtMs(takenMillis)
                 .setAheadMs((int) Math.max(0, takenMillis - nowMillis));
