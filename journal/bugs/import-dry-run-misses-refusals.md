@@ -9,6 +9,6 @@
 **Fix.** A dry run sends all rows of a device in one request (`DeviceRows`). The first pass counts them, and looks up the device of a row that sets only a budget.
 Keeping a dry run's state on a server would tie the import to that server. Adding the shares up in the command would repeat the server's rules, and miss shares that are still held.
 
-**Cost.** A dry run keeps a row in memory until its device's last row has come. If a proxy refuses a request as too large, the halves are still judged apart.
+**Cost.** A dry run keeps a row in memory until its device's last row has come, [within a bound](dry-run-holds-devices-in-memory.md). If a proxy refuses a request as too large, the halves are still judged apart.
 
 **Test.** `DryRunOfDevicesTest`.

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The file is read twice. The first pass writes nothing, so a damaged or ambiguous file changes nothing. It also
  * notes where the places crowd, and which ids' hashes occur twice. The second pass then finds shared ids exactly while
- * remembering only those rows.
+ * remembering only those rows. A dry run may need further passes: see {@link DeviceRows}.
  */
 public final class SensorImport {
     /**
@@ -89,17 +90,27 @@ public final class SensorImport {
     private final Hemispheres sides;
     private final SwappedCoordinateCheck crowd = new SwappedCoordinateCheck();
     private final List<String> firstSwapped = new ArrayList<>();
+
+    /** The rows that wait for another pass, by their position in the file. */
+    private final BitSet putOff = new BitSet();
+
+    private int position;
     private long swapped;
     private long rows;
     private long copies;
 
     public SensorImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress) {
+        this(registry, options, report, progress, Runtime.getRuntime().maxMemory() / 4);
+    }
+
+    /** A dry run holds rows up to about {@code heldBytes}, which must be positive. */
+    SensorImport(ClusterRegistry registry, Options options, ImportReport report, Progress progress, long heldBytes) {
         this.registry = registry;
         this.options = options;
         this.report = report;
         this.progress = progress;
         this.sides = new Hemispheres(options.positive());
-        this.devices = new DeviceRows<>(registry);
+        this.devices = new DeviceRows<>(registry, heldBytes);
         this.extras = new ExtraColumns(options.attributes());
     }
 
@@ -113,7 +124,10 @@ public final class SensorImport {
         try (Pipeline pipeline = new Pipeline()) {
             source.read(
                     Drafts.REQUIRED, Drafts.OPTIONAL, row -> enqueue(take(row, source.idPrefix(), marked), pipeline));
-            devices.rest().forEach(together -> enqueue(together, pipeline));
+            endPass(pipeline);
+            while (!putOff.isEmpty()) {
+                takePutOff(source, pipeline);
+            }
             if (!batch.isEmpty()) {
                 send(pipeline);
             }
@@ -179,8 +193,36 @@ public final class SensorImport {
         return exchanged ? Drafts.mirrored(draft) : draft;
     }
 
+    /** Each pass takes at least one device. Its rows have been checked and counted already. */
+    private void takePutOff(Source source, Pipeline pipeline) throws IOException {
+        BitSet due = (BitSet) putOff.clone();
+        putOff.clear();
+        ExtraColumns uncounted = new ExtraColumns(options.attributes());
+        source.read(Drafts.REQUIRED, Drafts.OPTIONAL, row -> {
+            if (due.get(++position)) {
+                SensorDraft draft = asItWillBeSent(Drafts.of(row, sides, uncounted.of(row), options));
+                enqueue(gather(new Placed(row.line(), draft)), pipeline);
+            }
+        });
+        endPass(pipeline);
+    }
+
+    private void endPass(Pipeline pipeline) {
+        devices.endPass().forEach(together -> enqueue(together, pipeline));
+        position = 0;
+    }
+
+    private List<Placed> gather(Placed placed) {
+        if (devices.putsOff(placed.draft)) {
+            putOff.set(position);
+            return List.of();
+        }
+        return devices.add(placed.draft, placed);
+    }
+
     /** Gives the rows that are now to be sent. */
     private List<Placed> take(Row row, String idPrefix, MarkedIds marked) {
+        position++;
         Placed placed;
         try {
             placed = new Placed(row.line(), oriented(row, Drafts.of(row, sides, extras.of(row), options)));
@@ -198,7 +240,7 @@ public final class SensorImport {
         if (first == null) {
             lats.accept(placed.draft.lat());
             lons.accept(placed.draft.lon());
-            return options.dryRun() ? devices.add(placed.draft, placed) : List.of(placed);
+            return options.dryRun() ? gather(placed) : List.of(placed);
         } else if (first.draft.equals(placed.draft)) {
             copies++;
         } else {

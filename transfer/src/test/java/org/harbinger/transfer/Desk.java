@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator's desk: one scratch file and a registry. */
 final class Desk {
     static final long NOW_MILLIS = Instant.parse("2026-12-01T00:00:00Z").toEpochMilli();
-    private static final Progress QUIET = (_, _, _) -> {};
+    static final Progress QUIET = (_, _, _) -> {};
 
     final MemoryRegistry registry = new MemoryRegistry();
     final Map<Column, String> columns = new EnumMap<>(Column.class);
@@ -80,12 +80,12 @@ final class Desk {
         return Objects.requireNonNull(registry.sensors.get(id), id);
     }
 
-    private ImportReport newReport() {
+    ImportReport newReport() {
         refused = new StringWriter();
         return new ImportReport(refused);
     }
 
-    private Source source(byte[] bytes) throws IOException {
+    Source source(byte[] bytes) throws IOException {
         return new Source(
                 Files.write(file, bytes),
                 encoding,

@@ -1,5 +1,6 @@
 package org.harbinger.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -14,6 +15,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A server adds up a device's shares within one request of a dry run. */
 class DryRunOfDevicesTest {
+    @Test
+    void devicesForWhichThereIsNoRoomWaitForALaterPass(@TempDir Path folder) throws IOException {
+        Desk desk = new Desk(folder);
+        var options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, true);
+        ImportReport report = desk.newReport();
+        String file = "id,lat,lon,reads_per_hour,device\n"
+                + "a1,1,2,9,a\nb1,1,2,9,b\nbad,x,2,9,b\nc1,1,2,9,c\nc1,1,2,9,c\n"
+                + "a2,1,2,9,a\nb2,1,2,9,b\nc2,1,2,9,c\nalone,1,2,9,\n";
+
+        new SensorImport(desk.registry, options, report, Desk.QUIET, 1).run(desk.source(file.getBytes(UTF_8)));
+
+        assertThat(report.accepted()).isEqualTo(7);
+        assertThat(report.refused()).isOne();
+        assertThat(desk.registry.batches).containsExactly(List.of("a1", "a2", "alone", "b1", "b2", "c1", "c2"));
+    }
+
     @Test
     void theRowsOfADeviceGoInOneRequestHoweverFarApartTheyAre(@TempDir Path folder) throws IOException {
         Desk desk = new Desk(folder);
