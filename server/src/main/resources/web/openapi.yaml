@@ -790,7 +790,9 @@ paths:
       tags: [Cluster]
       summary: Add a backup's sensors that are not registered
       description: One on each line, with its reading, misses and model. It needs `POST /v1/restores` first.
-      parameters: [{$ref: "#/components/parameters/ticket"}]
+      parameters:
+        - {$ref: "#/components/parameters/ticket"}
+        - {name: own, in: query, schema: {type: boolean}, description: "The backup is of this very cluster. Registered sensors then take none of its fields, and its liabilities only if there has been a forced recovery."}
       requestBody:
         required: true
         content:

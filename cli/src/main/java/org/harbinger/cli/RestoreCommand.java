@@ -133,7 +133,10 @@ final class RestoreCommand implements Runnable {
         survey.arrivals.announce(new RemoteRegistry(operator));
         Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
         long added = restoreSensors(
-                operator, file, batch -> (saferRules ? survey.bounded(batch) : batch).withoutValuesOf(inAnotherUnit));
+                operator,
+                file,
+                catalog.isOwn() && saferRules,
+                batch -> (saferRules ? survey.bounded(batch) : batch).withoutValuesOf(inAnotherUnit));
         if (!catalog.isOwn() && saferRules) {
             leapVersions(operator, steps);
         }
@@ -203,14 +206,18 @@ final class RestoreCommand implements Runnable {
         return kinds;
     }
 
-    private static long restoreSensors(Operator operator, Path file, UnaryOperator<BackupFile.Lines> prepare) {
+    private static long restoreSensors(
+            Operator operator, Path file, boolean own, UnaryOperator<BackupFile.Lines> prepare) {
         AtomicLong added = new AtomicLong();
         try (Pipeline pipeline = new Pipeline()) {
             BackupFile.read(
                     file,
                     batch -> pipeline.submit(
-                            () -> operator.restoreSensors(prepare.apply(batch).json())
-                                    .join(),
+                            () -> {
+                                byte[] lines = prepare.apply(batch).json();
+                                return (own ? operator.restoreOwnSensors(lines) : operator.restoreSensors(lines))
+                                        .join();
+                            },
                             report -> {
                                 requireAllSaved(report);
                                 added.addAndGet(report.created());

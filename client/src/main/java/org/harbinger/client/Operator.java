@@ -113,6 +113,11 @@ public final class Operator {
         return bulk("/v1/restores/current/sensors", jsonLines.clone());
     }
 
+    /** As {@link #restoreSensors}, for a backup of this very cluster. */
+    public CompletableFuture<BulkReport> restoreOwnSensors(byte[] jsonLines) {
+        return bulk("/v1/restores/current/sensors?own=true", jsonLines.clone());
+    }
+
     public CompletableFuture<SensorState> sensor(String id) {
         return call("GET", sensorPath(id), null, SensorState.class);
     }

@@ -168,8 +168,17 @@ public interface Admin {
     /** Gives the {@link org.harbinger.index.metadata.BackupMark} of a backup that lists the sensors after this call. */
     CompletableFuture<Long> beginBackup();
 
-    /** Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end. */
-    CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors);
+    /**
+     * Adds those of a backup's sensors that are not registered, between {@link #beginRestore} and the restore's end.
+     *
+     * @param own whether the backup is known to be of this very cluster
+     */
+    CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors, boolean own);
+
+    /** The same, for a backup that may be another cluster's. */
+    default CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors) {
+        return restoreSensors(sensors, false);
+    }
 
     /**
      * Gives new versions to one page of the sensors that another cluster's backup lacked, and gives the next page's cursor. The end of

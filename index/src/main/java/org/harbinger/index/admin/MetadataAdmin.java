@@ -276,8 +276,8 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors) {
-        return directory.restore(sensors);
+    public CompletableFuture<Registry.BulkResult> restoreSensors(List<BackedUp> sensors, boolean own) {
+        return directory.restore(sensors, own);
     }
 
     @Override

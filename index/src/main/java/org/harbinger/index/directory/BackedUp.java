@@ -18,6 +18,7 @@ import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LocationEpoch;
 import org.harbinger.index.shard.wire.Point;
+import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.SavedOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +151,9 @@ public record BackedUp(
             return Optional.empty();
         }
         Carried.Builder owed = Carried.newBuilder();
-        LostLedgers.add(liabilities, owed, Registrations.intentFor(sensor).getSensor());
+        Registration saved = Registrations.intentFor(sensor).getSensor();
+        LostLedgers.add(liabilities, owed, saved);
+        LostLedgers.doubtEndpoint(owed, saved);
         return Optional.of(owed.build());
     }
 

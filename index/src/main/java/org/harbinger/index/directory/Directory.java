@@ -287,7 +287,7 @@ public final class Directory implements Registry {
     }
 
     /** See {@link org.harbinger.index.admin.Admin#restoreSensors}. */
-    public CompletableFuture<BulkResult> restore(List<BackedUp> rows) {
+    public CompletableFuture<BulkResult> restore(List<BackedUp> rows, boolean own) {
         return metadata.serve(deadline -> deadline.retry(metadata::refresh)
                 .thenComposeAsync(
                         topology -> {
@@ -302,40 +302,45 @@ public final class Directory implements Registry {
                                                     .map(row -> row.asOf(kindOf(row, topology)))
                                                     .toList(),
                                             sliceRows(),
-                                            slice -> restore(slice, topology, deadline))
+                                            slice -> restore(slice, own, topology, deadline))
                                     .thenApply(saved -> bulk.result(saved));
                         },
                         host.background()));
     }
 
     /** A sensor that was registered again since the backup, and has learnt nothing yet, gets its model back. */
-    private CompletableFuture<List<Outcome>> restore(List<BackedUp> rows, Topology topology, RetryDeadline deadline) {
-        return sensors.restore(rows, topology.cluster().getSeqFloor(), deadline).thenCompose(saved -> {
-            Map<String, BackedUp> present = new LinkedHashMap<>();
-            for (int i = 0; i < rows.size(); i++) {
-                if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED && hasLearnt(rows.get(i), topology)) {
-                    present.put(rows.get(i).sensor().id(), rows.get(i));
-                }
-            }
-            return unlearnt(List.copyOf(present.keySet()), topology, deadline)
-                    .thenCompose(found -> models.put(
-                            found.stream()
-                                    .flatMap(now -> Stream.ofNullable(
-                                                    present.get(now.sensor().id()))
-                                            .filter(row -> row.modelFits(now.sensor()) && !row.hasOrderOf(now)))
-                                    .map(row -> new ModelUpload(
-                                            row.sensor().id(), row.modelAlone(kindOf(row, topology)), row.order()))
-                                    .toList(),
-                            deadline))
-                    .thenCompose(_ -> leap.raise(
-                            IntStream.range(0, rows.size())
-                                    .filter(i -> leap.isDue(
-                                            saved.get(i).savedOrThrow().version()))
-                                    .mapToObj(i -> rows.get(i).sensor().id())
-                                    .toList(),
-                            deadline))
-                    .thenApply(_ -> saved);
-        });
+    private CompletableFuture<List<Outcome>> restore(
+            List<BackedUp> rows, boolean own, Topology topology, RetryDeadline deadline) {
+        return sensors.restore(rows, own, topology.cluster().getSeqFloor(), deadline)
+                .thenCompose(saved -> {
+                    Map<String, BackedUp> present = new LinkedHashMap<>();
+                    for (int i = 0; i < rows.size(); i++) {
+                        if (saved.get(i).savedOrThrow().change() == Change.UNCHANGED
+                                && hasLearnt(rows.get(i), topology)) {
+                            present.put(rows.get(i).sensor().id(), rows.get(i));
+                        }
+                    }
+                    return unlearnt(List.copyOf(present.keySet()), topology, deadline)
+                            .thenCompose(found -> models.put(
+                                    found.stream()
+                                            .flatMap(now -> Stream.ofNullable(present.get(
+                                                            now.sensor().id()))
+                                                    .filter(row -> row.modelFits(now.sensor()) && !row.hasOrderOf(now)))
+                                            .map(row -> new ModelUpload(
+                                                    row.sensor().id(),
+                                                    row.modelAlone(kindOf(row, topology)),
+                                                    row.order()))
+                                            .toList(),
+                                    deadline))
+                            .thenCompose(_ -> leap.raise(
+                                    IntStream.range(0, rows.size())
+                                            .filter(i -> leap.isDue(
+                                                    saved.get(i).savedOrThrow().version()))
+                                            .mapToObj(i -> rows.get(i).sensor().id())
+                                            .toList(),
+                                    deadline))
+                            .thenApply(_ -> saved);
+                });
     }
 
     /** For the end of a restore: the {@link VersionLeap} of the sensors that its backup lacks. */

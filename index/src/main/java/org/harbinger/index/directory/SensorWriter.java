@@ -254,8 +254,9 @@ final class SensorWriter {
      * Saves those of a backup's sensors that are not registered, and that no later write has removed. One whose share of its device
      * has gone to others since the backup comes back without a budget, so that it does not stop the restore.
      */
-    CompletableFuture<List<Outcome>> restore(List<BackedUp> sensors, long seqFloor, RetryDeadline deadline) {
-        return restoreAsTheyAre(sensors, seqFloor, deadline).thenCompose(outcomes -> {
+    CompletableFuture<List<Outcome>> restore(
+            List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
+        return restoreAsTheyAre(sensors, own, seqFloor, deadline).thenCompose(outcomes -> {
             List<BackedUp> crowdedOut = IntStream.range(0, sensors.size())
                     .filter(i -> isRefusedFor(ShareClaims.PARAMETER, outcomes.get(i)))
                     .mapToObj(i -> sensors.get(i).withoutShare())
@@ -266,7 +267,7 @@ final class SensorWriter {
             crowdedOut.forEach(one -> LOG.warn(
                     "Restoring sensor {} with reads_per_hour 0, since its device has no room",
                     one.sensor().id()));
-            return restoreAsTheyAre(crowdedOut, seqFloor, deadline).thenApply(again -> {
+            return restoreAsTheyAre(crowdedOut, own, seqFloor, deadline).thenApply(again -> {
                 Iterator<Outcome> next = again.iterator();
                 return outcomes.stream()
                         .map(first -> isRefusedFor(ShareClaims.PARAMETER, first) ? next.next() : first)
@@ -276,7 +277,7 @@ final class SensorWriter {
     }
 
     private CompletableFuture<List<Outcome>> restoreAsTheyAre(
-            List<BackedUp> sensors, long seqFloor, RetryDeadline deadline) {
+            List<BackedUp> sensors, boolean own, long seqFloor, RetryDeadline deadline) {
         Call call = new Call(deadline);
         return deadline.untilAll(
                         sensors,
@@ -293,7 +294,7 @@ final class SensorWriter {
                                                         : one)
                                                 .toList(),
                                         IntStream.range(0, open.size())
-                                                .mapToObj(i -> plan(open.get(i), found.get(i), seqFloor))
+                                                .mapToObj(i -> plan(open.get(i), found.get(i), own, seqFloor))
                                                 .toList(),
                                         call)))
                 .thenApply(outcomes -> outcomes.stream()
@@ -531,8 +532,11 @@ final class SensorWriter {
                                         || (write instanceof SensorDraft draft && draft.leavesFieldsOut())));
     }
 
-    /** A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. */
-    private Plan plan(BackedUp saved, Found found, long seqFloor) {
+    /**
+     * A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. The cluster's
+     * {@code own} backup fills in no field, and its liabilities can be news only if a recovery has lost writes.
+     */
+    private Plan plan(BackedUp saved, Found found, boolean own, long seqFloor) {
         Registered present = found.sensor();
         long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
         if (present == null) {
@@ -540,8 +544,8 @@ final class SensorWriter {
         }
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);
-        Sensor completed = Assumptions.completed(found, present.sensor(), saved.sensor());
-        Optional<Carried> owed = saved.owedBeyond(present);
+        Sensor completed = own ? present.sensor() : Assumptions.completed(found, present.sensor(), saved.sensor());
+        Optional<Carried> owed = own && metadata.topology().epoch() == 0 ? Optional.empty() : saved.owedBeyond(present);
         if (untilMillis == 0 && owed.isEmpty() && completed.equals(present.sensor())) {
             return Plan.of(found, null, HeapRoom.NONE);
         }

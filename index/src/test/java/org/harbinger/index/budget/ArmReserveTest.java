@@ -96,17 +96,7 @@ class ArmReserveTest {
             cluster.await(cluster.registry().put(sensor.withReports(true)));
         }
         BackedUp saved = backup();
-        restartGatewayAt(3);
-        dock.radio(3)
-                .transmit(
-                        "d",
-                        1,
-                        Arm.newBuilder()
-                                .addEdges(5)
-                                .setGapMs(300_000)
-                                .setBurst(3)
-                                .build(),
-                        _ -> {});
+        armElsewhere();
         assertThat(dock.arms()).isEqualTo(armedBefore ? 2 : 1);
 
         restoreAnew(saved);
@@ -134,6 +124,34 @@ class ArmReserveTest {
         restartGatewayAt(3);
 
         assertThatABusyHourLeavesRoomForAReport();
+    }
+
+    @Test
+    void throughARestoreOfARegisteredSensorFromBeforeItWasArmedElsewhere() {
+        arm();
+        BackedUp saved = backup();
+        armElsewhere();
+        assertThat(dock.arms()).isEqualTo(2);
+
+        restartGatewayAt(1);
+        NewCluster.restore(cluster, List.of(saved), sensor);
+
+        assertThatABusyHourLeavesRoomForAReport();
+    }
+
+    @Test
+    void aClustersOwnBackupRevivesNoArmThatHasEnded() {
+        arm();
+        BackedUp saved = backup();
+        cluster.await(cluster.registry().put(sensor));
+        demandFor(3_000);
+
+        cluster.await(cluster.admin().markRestore(true));
+        cluster.await(cluster.admin().beginRestore(0));
+        cluster.await(cluster.admin().restoreSensors(List.of(saved), true));
+
+        assertThat(dock.arms()).isZero();
+        assertThat(backup().liabilities().armEndpoint()).isNull();
     }
 
     @Test
@@ -275,6 +293,20 @@ class ArmReserveTest {
             demandFor(10);
         }
         assertThat(dock.arms()).isEqualTo(1);
+    }
+
+    private void armElsewhere() {
+        restartGatewayAt(3);
+        dock.radio(3)
+                .transmit(
+                        "d",
+                        1,
+                        Arm.newBuilder()
+                                .addEdges(5)
+                                .setGapMs(300_000)
+                                .setBurst(3)
+                                .build(),
+                        _ -> {});
     }
 
     private void abandonAnArm() {

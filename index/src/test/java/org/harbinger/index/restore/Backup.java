@@ -26,7 +26,8 @@ record Backup(TestCluster origin, long mark, List<Registered> sensors) {
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(highestSeq, cluster.equals(origin) ? 0 : highestVersion, takesOver));
         List<BackedUp> lines = sensors.stream().map(BackedUp::of).toList();
-        assertThat(cluster.await(cluster.admin().restoreSensors(lines)).refused())
+        assertThat(cluster.await(cluster.admin().restoreSensors(lines, cluster.equals(origin)))
+                        .refused())
                 .isEmpty();
         return cluster.await(cluster.admin().endRestore(mark));
     }

@@ -109,6 +109,19 @@ class RegisteredBeforeRestoreTest {
     }
 
     @Test
+    void aClustersOwnBackupDoesNotPassOnWhatAnEarlierRestoreFilledIn() {
+        put(bare("a"));
+        backup.restoreInto(next);
+        Backup own = Backup.of(next);
+        next.await(next.registry().delete("a"));
+        put(bare("a"));
+
+        own.restoreInto(next);
+
+        assertThat(get("a").sensor()).isEqualTo(dock("a"));
+    }
+
+    @Test
     void aClustersOwnBackupChangesNoFieldAndKeepsAnEarlySample() {
         long sampledMillis = next.sim.nowMillis() - 5_000;
         put(bare("a"), SIBLING);

@@ -23,6 +23,7 @@ import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
+import org.harbinger.server.http.Reply;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -66,11 +67,8 @@ public final class RestoreRoutes {
                 Route.of("POST /v1/restores/current/versions", OPERATOR, this::leapVersions)
                         .taking("cursor"),
                 Route.of("POST /v1/restores/current/end", OPERATOR, this::end).taking("backup"),
-                Route.of(
-                                "POST /v1/restores/current/sensors",
-                                OPERATOR,
-                                request -> JsonLines.parse(request.body(), RestoreRoutes::backedUp)
-                                        .writeTo(request, admin::restoreSensors))
+                Route.of("POST /v1/restores/current/sensors", OPERATOR, this::sensors)
+                        .taking("own")
                         .withBodyUpTo(JsonLines.MAX_BYTES));
     }
 
@@ -112,6 +110,12 @@ public final class RestoreRoutes {
         boolean mayRun = request.parameters().flag("may_run");
         request.write(() -> admin.restoreGateways(saved, mayRun));
         return Map.of("saved", saved.size());
+    }
+
+    private Reply sensors(Request request) {
+        boolean own = request.parameters().flag("own");
+        return JsonLines.parse(request.body(), RestoreRoutes::backedUp)
+                .writeTo(request, rows -> admin.restoreSensors(rows, own));
     }
 
     /** A backup by an earlier release may have more than the limit, and is taken by a heap that has room for them. */
