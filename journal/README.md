@@ -53,6 +53,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [reading-order](reading-order.md): One rule, on intervals of time, orders all that a sensor says. It replaced the special cases for each channel.
 - [proof-that-an-arm-ended](proof-that-an-arm-ended.md): An arm keeps its reserve until the device proves its end, and is a lease at its gateway.
 - [a-devices-past-hour](a-devices-past-hour.md): A battery's past hour follows it when a sensor joins, and through a restore.
+- [agreed-time](agreed-time.md): Which time a server goes by when no majority answers.
 
 ## Searches
 
@@ -109,6 +110,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [sync-marks](sync-marks.md): Every block of the log gets a synced mark, so damage cannot pass for a torn write. It costs a second fsync.
 - [snapshot-over-longer-log](snapshot-over-longer-log.md): A suspected loss of entries beyond an offered snapshot was staged, and does not happen.
 - [one-bad-disk](one-bad-disk.md): What keeps a full, slow or hung disk from costing more than a dead server.
+- [seeds-that-need-the-operator](seeds-that-need-the-operator.md): Nine burn seeds that needed the operator, traced, and the test of each wait.
 
 ## Writes
 
@@ -132,6 +134,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [waiting-for-holders](waiting-for-holders.md): The old cluster waits for the metadata's holders again. The price is an operator's command after a power cut beside a dead server.
 - [numbers-across-clusters](numbers-across-clusters.md): How `seq` and `version` keep rising from one cluster to the next.
 - [missing-sensors](missing-sensors.md): What the cluster says while sensors are missing, and why forced metadata vouches for no backup.
+- [registered-before-restore](registered-before-restore.md): How a restore completes sensors that reached the new cluster first.
 
 ## Placement and scale
 
@@ -157,6 +160,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [declared-imports](declared-imports.md): An import goes by cells, headers and options, and asks when a file leaves a doubt. Its guesses from titles and comments had refused many ordinary files.
 - [samples-or-changes](samples-or-changes.md): How an import tells samples from a log of changes.
 - [mqtt-subscriber](mqtt-subscriber.md): Why the bridge has an MQTT subscriber of its own, and dates messages by pings.
+- [restated-readings](restated-readings.md): Why a push has a second time, and how a feed corrects itself.
 
 ## Tools and security
 
@@ -176,6 +180,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [judging](judging.md): The lab had passed runs with wrong answers. It now gives the poller the same queries as the product, times each sudden change, and fails a check that has too few cases.
 - [baselines](baselines.md): The rival policies are tuned on the very run that scores them, and were made stronger wherever that was cheap. The best without a forecast needs 4.8 contacts for each sensor and hour.
 - [contacts.svg](contacts.svg): A plot of errors against contacts for each of those policies and an early planner.
+- [mending-the-burn](mending-the-burn.md): What became of the burn seeds that were called false alarms.
+- [leads-checks](leads-checks.md): How the promise check was tightened, and why some tests pass by luck.
 
 ## Independent checks
 
@@ -197,6 +203,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [checking-the-last-changes](checking-the-last-changes.md): A reading of the last changes of 0.3.0 found two changed tests sound, and one more way for `top` to skip a nearer match, which is fixed.
 - [final-burn](final-burn.md): The random fault test before 0.3.0, with what each failed seed was traced to.
 - [checking-0.3.0-and-its-fixes](checking-0.3.0-and-its-fixes.md): Three checks of 0.3.0 and seven of its first fixes: what they found, what held, which tests changed, and what is untried.
+- [checking-the-second-fixes](checking-the-second-fixes.md): Three checks of the first fixes and five of the second: finds, real hours, replays and changed tests.
+- What was run for each lead: [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
 
 ## Figures of releases
 
