@@ -30,9 +30,13 @@ The storm's earlier figure is the one that the manual had, and was not measured 
 | Tokens, limits, recoveries and the map | 5 | 1 |
 | Restores and budgets | 5 | 3 |
 | Order, clocks, forecasts and disks | 4 | 3 |
+| Replication beside bad disks | 0 | 0 |
 
 The worst was [a fix that lost data](bugs/replaced-token-takes-upgraded-cluster.md), which was undone. Two others came from fixes that were each right alone: the bridge and the shard had both learnt to handle a time in whole seconds.
 Most of the corrections of these finds have had no independent check. Nor have slow readers, blind watches, the clients' watches, steps forward, or calibration across restarts.
+
+`lab/upgrade` from 0.3.0 to 5e5429e5 had no failed or incomplete query in 72,129, though three gates of quality did not pass. 5,664 simulated power cuts beside bad disks lost no write.
+On that commit 190 scripts of `lab/bugs` held, and two open ones failed. `bridge_behind_paused_broker` failed in its set-up, which was not traced. The run was stopped before the rest.
 
 ## Tests that changed
 
@@ -53,4 +57,5 @@ The checks found the others as strict as before, or stricter.
 - A rescue of written-off files with the server's real credentials folder raises its note of the generation.
 - A lost server with a full disk cannot set its data aside, and may outvote the survivor among an empty server's seeds.
 - By reading, `Resumption` checks no token, and the controller stays busy if one of its tasks throws.
+- `StrandedEntries` waits if logs diverge over 4 MB past the commit index, and should refuse entries from before that index.
 - A rounded history freed a stuck gauge once. Just after a recovery, a lone survivor answered a revoked key with a 503.

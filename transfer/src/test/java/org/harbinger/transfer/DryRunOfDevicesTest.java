@@ -20,9 +20,18 @@ class DryRunOfDevicesTest {
         Desk desk = new Desk(folder);
         var options = new SensorImport.Options("bike-dock", "g", false, false, SensorImport.Swapped.REFUSE, true);
         ImportReport report = desk.newReport();
-        String file = "id,lat,lon,reads_per_hour,device\n"
-                + "a1,1,2,9,a\nb1,1,2,9,b\nbad,x,2,9,b\nc1,1,2,9,c\nc1,1,2,9,c\n"
-                + "a2,1,2,9,a\nb2,1,2,9,b\nc2,1,2,9,c\nalone,1,2,9,\n";
+        String file = """
+                id,lat,lon,reads_per_hour,device
+                a1,1,2,9,a
+                b1,1,2,9,b
+                bad,x,2,9,b
+                c1,1,2,9,c
+                c1,1,2,9,c
+                a2,1,2,9,a
+                b2,1,2,9,b
+                c2,1,2,9,c
+                alone,1,2,9,
+                """;
 
         new SensorImport(desk.registry, options, report, Desk.QUIET, 1).run(desk.source(file.getBytes(UTF_8)));
 

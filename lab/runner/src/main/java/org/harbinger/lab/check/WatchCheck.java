@@ -3,6 +3,7 @@ package org.harbinger.lab.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -185,7 +186,7 @@ final class WatchCheck {
     }
 
     /** The last reading that the event must have. A search that ended just after the watch was opened is not earlier than it. */
-    private Map.@Nullable Entry<Long, Shown> due(TreeMap<Long, Shown> seqs, WatchRecord record) {
+    private Map.@Nullable Entry<Long, Shown> due(NavigableMap<Long, Shown> seqs, WatchRecord record) {
         Map.Entry<Long, Shown> due = seqs.floorEntry(sinceMillis(record));
         return due != null
                         && sinceMillis(record) == record.openedMillis()
