@@ -1,13 +1,14 @@
-# A lone server that restarts after a step back of 4 s drops the dates of all pushes, even of those made since the step (open)
+# A lone server that restarted after a step back of 4 s dropped the dates of all pushes
 
-An independent check found it on real processes, and `lab/bugs/writes/restart_after_small_step_blinds_sensors.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/writes/restart_after_small_step_blinds_sensors.py`.
 
-**Promise:** P108, and docs/operating/runbooks/wrong-clock.md: "A step back of up to 5 s leaves pushes their dates".
+**How it showed.** A lone server was 4 s ahead. A dock pushed, the clock was put right, and another dock pushed. Both matched.
+The server was restarted, as the runbook advises, and both were unchecked. The runbook promises that a step back of up to 5 s leaves pushes their dates.
 
-**Steps:** one server runs under libfaketime, 4 s ahead. A dock pushes, the clock is put right, and another dock pushes. Both match. The server is restarted, which the runbook names as the way to make it follow the mended clock.
+**Cause.** A server that found its clock set back at its start kept only that fact, and not the size. So every such step counted as a great one.
 
-**Expected:** both still match. Got: both are unchecked, with no probability.
+**Fix.** `CarriedTime` gives the most that the step can have been, with the uptime's drift. It is held to the same 5 s as a step under a running server.
 
-**Cause:** ServerClock.judge counts `setBackAlone` as a great loss (lostMuchNanos), whatever the size of the step.
+**Cost.** If the source shared the wrong clock, its pushes are up to 5 s too young, as after a step with no restart. Reads lose their dates a second time at the restart, as before.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Test.** `PushesUnderSmallErrorsTest.shouldKeepAPushThroughARestartAfterOnlyASmallStepBack`.

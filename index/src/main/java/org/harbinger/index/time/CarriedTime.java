@@ -30,7 +30,7 @@ final class CarriedTime {
     /** The time's lead over the monotonic clock, when it was last saved. */
     private long lastLeadMillis = Long.MIN_VALUE;
 
-    private boolean foundStepBack;
+    private long stepBackMillis;
     private boolean unbroken;
 
     /** Moves {@code own} ahead to the earliest that the last process's time can have reached. Blocks. */
@@ -49,13 +49,13 @@ final class CarriedTime {
         own.advance(Math.max(0, behindMillis));
         if (behindMillis >= Agreement.APART_MILLIS) {
             LOG.warn("The wall clock has been set back by {} s since this server last ran.", behindMillis / 1000);
-            foundStepBack = true;
+            stepBackMillis = behindMillis + 2 * (passedMillis / DRIFT_PARTS);
         }
     }
 
-    /** Whether the wall clock was behind the last process's time at the start. */
-    boolean foundStepBack() {
-        return foundStepBack;
+    /** The most that the wall clock can have been behind the last process's time at the start, or 0 if it was near or ahead. */
+    long stepBackMillis() {
+        return stepBackMillis;
     }
 
     /** Whether the wall clock showed the last process's time, and the uptime since, at the start. */

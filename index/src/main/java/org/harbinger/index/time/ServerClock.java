@@ -325,7 +325,7 @@ public final class ServerClock implements Clock {
         }
         // A clock that was put right looks like one that was set back, and a lone server has nobody to ask which it
         // was.
-        boolean setBackAlone = !compared && carried.foundStepBack() && heard.others() == 0;
+        boolean setBackAlone = !compared && carried.stepBackMillis() > 0 && heard.others() == 0;
         boolean takesWall =
                 setBackAlone || (!Agreement.isNear(leadOf(steady), wall) && others.confirmsWall(leadOf(steady), wall));
         if (takesWall) {
@@ -343,7 +343,8 @@ public final class ServerClock implements Clock {
         boolean steppedBack = doubtedMillis > 0 && gainMillis <= -Agreement.APART_MILLIS;
         boolean overruled = others.disputes(vote, time);
         if (setBackAlone || overruled || (steppedBack && !others.hasWitness(lostTracks))) {
-            if (setBackAlone || overruled || Math.max(doubtedMillis, -gainMillis) > EvidenceAge.SKEW_MILLIS) {
+            long stepMillis = Math.max(doubtedMillis, -gainMillis) + (setBackAlone ? carried.stepBackMillis() : 0);
+            if (overruled || stepMillis > EvidenceAge.SKEW_MILLIS) {
                 lostMuchNanos = OptionalLong.of(system.monotonicNanos());
             }
             lostTrackNanos = OptionalLong.of(system.monotonicNanos());

@@ -55,6 +55,24 @@ class PushesUnderSmallErrorsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"4, false", "30, true"})
+    void shouldKeepAPushThroughARestartAfterOnlyASmallStepBack(int seconds, boolean undated) {
+        TestCluster cluster = new TestCluster(1, 1);
+        Sensor unread = DOCK.withDevice("", 0);
+        cluster.await(cluster.registry().put(unread));
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-seconds));
+        cluster.runSeconds(12);
+        cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 25, cluster.sim.nowMillis())), ""));
+        cluster.runSeconds(60);
+
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+        cluster.runSeconds(15);
+
+        assertThat(cluster.demand(unread).rows().ageSeconds(0) == Rows.NO_AGE).isEqualTo(undated);
+    }
+
+    @ParameterizedTest
     @CsvSource({"3, false", "30, true"})
     void shouldKeepAPushThroughOnlyASmallStepBack(int seconds, boolean undated) {
         TestCluster cluster = new TestCluster(1, 1);
