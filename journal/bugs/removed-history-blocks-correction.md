@@ -13,5 +13,16 @@
 **Without a removal.** Another check imported a file again in the right unit, and the gauges stayed on the wrong value (`lab/bugs/labels/corrected_history_keeps_wrong_value.py`). So the rule is now wider: a history replaces one with the same end and another value, readings and all.
 `ReadingOrderTest.aHistoryGivesWayToItsCorrectionButALaterPushDoesNot` holds that.
 
-**Where the script was wrong.** It also wanted a push from before the removed history's end to count. Take a true history, a removal by mistake, and a delayed push: the cluster gets the same requests, and would match on a value that it knows was replaced.
-No rule satisfies both. Unchecked is never a wrong answer, so `TrueOrderTest` stands. The script now requires that such a push leaves the dock unchecked, and that a later one counts.
+## A push from before the removed history's end
+
+The script also wants such a push to count. We first called that wrong, since `TrueOrderTest` forbids it, and weakened the script. That overlooked a difference: the test's dock has been read before its history comes.
+There the history's end stands in for that reading, which an older push must not replace. The script's dock has said nothing, so its push replaces nothing once the history is deleted.
+
+**Fix.** The record of the newest says whether a history is all that is known of the sensor (`Source.ONLY_HISTORY`). A tombstone leaves such a record out, so the id starts clean. The script has its first expectation back.
+Telling the two cases apart by the sensor's numbers would need no new mark, but an unanswered read or a restore raises those too.
+
+**Cost.** After a true history is removed by mistake, an older push is evidence, with its true age, as if the history had never been imported.
+
+**What stays.** If the sensor had spoken before the history's end, a push from before that end still gives way to it, and the sensor is unchecked until it says something later. That is the rule of order, and `TrueOrderTest` requires it.
+
+**Test.** `ReadingOrderTest.aRemovedHistoryRulesOutAnEarlierPushOnlyIfItCoversWhatTheSensorSaid`.

@@ -4,11 +4,11 @@
 Promise: P42 (an acknowledged model upload is saved) and P108.
 
 Steps, with no fault: a wrong history is imported for two docks. The operator removes them and registers them again, to
-start clean. One gets the corrected history, with the same times. The other pushes a reading from a minute before
-the removed file's end, and then one from after it.
+start clean. One gets the corrected history, with the same times. The other pushes its true last reading, which is a
+minute older than the wrong file's end.
 
-Expected: the first dock is a predicted match. The second is unchecked until its later push, since the removed history
-may have been true (P125). Got: the first is unchecked with `no-model`, though the import exits with 0.
+Expected: two predicted matches. Got: both are unchecked with `no-model`, though the import exits with 0 and the push is
+acknowledged. Only a later reading, or a move, ends that.
 
 Cause: the tombstone keeps the end of the wrong history as the NewestObservation (LocationEpochs.leftBy), though not its
 value as evidence. ReadingOrder.compare calls a different history with the same end EARLIER.
@@ -39,6 +39,4 @@ with Cluster(1) as rig:
         rig.must("PUT", "/v1/sensors/" + id, DOCK)
     print(load(["imported"], 12))
     print("The push:", rig.push("pushed", 12, end - 60))
-    faults = [] if rig.rows()["pushed"]["probability"] is None else ["a push from before the history's end counts"]
-    print("The later push:", rig.push("pushed", 12, end + 60))
-    verdict(faults + [f"{id} is {row}" for id, row in rig.rows().items() if row["probability"] is None])
+    verdict([f"{id} is {row}" for id, row in rig.rows().items() if row["probability"] is None])

@@ -26,9 +26,10 @@ final class InferredOrder {
             // A recovery drops a reading, and leaves it in the model.
             boolean isFromContactOrPush =
                     state.pushNumbers.isWaiting(slot) || (table.seq(slot) == 0 && state.highestSeq(slot) != 0);
+            Source history = pushes || state.highestSeq(slot) != 0 ? Source.HISTORY : Source.ONLY_HISTORY;
             newest = isFromContactOrPush
                     ? datedAt(state, slot, value, modelMillis)
-                    : new NewestObservation(Source.HISTORY, TimeInterval.at(modelMillis), (float) value, false);
+                    : new NewestObservation(history, TimeInterval.at(modelMillis), (float) value, false);
         } else if (table.seq(slot) != 0) {
             newest = datedAt(state, slot, table.value(slot), table.takenAtMillis(slot));
         }

@@ -51,7 +51,9 @@ public final class LocationEpochs {
         if (carried.hasPlace()) {
             left.setPlace(carried.getPlace());
         }
-        if (carried.hasNewest()) {
+        // A history is deleted with its sensor. Its end stays only in place of what the sensor itself said before.
+        if (carried.hasNewest()
+                && NewestObservation.of(carried.getNewest()).source() != Observation.Source.ONLY_HISTORY) {
             left.setNewest(carried.getNewest());
             if (carried.getPushed().getLastMs() != 0) {
                 left.getPushedBuilder()

@@ -27,7 +27,13 @@ record Observation(Source source, double value, TimeInterval when, long dateMill
         /** The sensor sent it by itself, with its own time. */
         PUSHED,
         /** It is the end of an uploaded history. */
-        HISTORY;
+        HISTORY,
+        /** Only for a {@link NewestObservation}: the end of a history, where the sensor itself has said nothing. */
+        ONLY_HISTORY;
+
+        boolean isHistory() {
+            return this == HISTORY || this == ONLY_HISTORY;
+        }
 
         /** Whether it came through a gateway, under a sequence number. */
         boolean hasNumber() {

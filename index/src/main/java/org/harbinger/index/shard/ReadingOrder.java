@@ -51,7 +51,8 @@ final class ReadingOrder {
             known = new NewestObservation(known.source(), known.when(), value, false);
             order = Order.ALIKE;
         }
-        NewestObservation next = new NewestObservation(seen.source(), seen.when(), value, false);
+        NewestObservation next =
+                new NewestObservation(sourceOf(seen, state.newest.get(slot)), seen.when(), value, false);
         if (known != null) {
             next = order == Order.LATER ? next.saidIn(after(known.when(), seen.when())) : known.or(next);
         }
@@ -72,6 +73,11 @@ final class ReadingOrder {
             state.unvouch(slot);
         }
         return order;
+    }
+
+    private static Source sourceOf(Observation seen, @Nullable NewestObservation before) {
+        boolean saidNothing = before == null || before.source() == Source.ONLY_HISTORY;
+        return seen.source() == Source.HISTORY && saidNothing ? Source.ONLY_HISTORY : seen.source();
     }
 
     private static Order compare(ShardState state, Observation seen, NewestObservation known) {
@@ -106,7 +112,7 @@ final class ReadingOrder {
         boolean answered = known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED;
         long aheadMillis = guessedMillis + (answered ? MOST_CLOCK_ERROR_MILLIS : 0);
         return seen.source() == Source.PUSHED
-                && known.source() != Source.HISTORY
+                && !known.source().isHistory()
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
     }
 
@@ -131,7 +137,7 @@ final class ReadingOrder {
                 known.source() == Source.STORED
                         && known.isValue()
                         && seen.when().earliestMillis() > known.when().earliestMillis();
-            case MEASURED_ON_REQUEST, HISTORY, MIXED -> false;
+            case MEASURED_ON_REQUEST, HISTORY, ONLY_HISTORY, MIXED -> false;
         };
     }
 
@@ -196,7 +202,7 @@ final class ReadingOrder {
     static boolean correctsHistory(ShardState state, int slot, Observation seen) {
         NewestObservation known = seen.source() == Source.HISTORY ? state.newest.get(slot) : null;
         return known != null
-                && known.source() == Source.HISTORY
+                && known.source().isHistory()
                 && known.when().equals(seen.when())
                 && (!known.says(seen.value()) || state.contents.forecaster().lastReadMillis(slot) < seen.dateMillis());
     }
@@ -211,7 +217,7 @@ final class ReadingOrder {
     /** If the newest is the end of a history, takes that back, since its date has proved to be in the future. */
     static void retractHistory(ShardState state, int slot) {
         NewestObservation known = state.newest.get(slot);
-        if (known != null && known.source() == Source.HISTORY) {
+        if (known != null && known.source().isHistory()) {
             state.table.setFlag(slot, SensorTable.OUTDATED, true);
             state.newest.set(slot, InferredOrder.of(state, slot));
         }
@@ -220,7 +226,7 @@ final class ReadingOrder {
     /** The clock that dated the newest has proved wrong. It may be of any age, but was said before this entry. */
     static void undate(ShardState state, int slot) {
         NewestObservation known = state.newest.get(slot);
-        if (known == null || known.source() == Source.HISTORY) {
+        if (known == null || known.source().isHistory()) {
             return;
         }
         long nowMillis = state.time.getWallMs() == 0 ? Long.MAX_VALUE : state.time.getWallMs();
@@ -237,7 +243,7 @@ final class ReadingOrder {
         long nowMillis = state.time.getWallMs();
         if (known != null
                 && known.source() != Source.PUSHED
-                && known.source() != Source.HISTORY
+                && !known.source().isHistory()
                 && known.when().latestMillis() < nowMillis) {
             long latestMillis = Math.min(known.when().latestMillis() + gainedMillis, nowMillis);
             state.newest.set(slot, known.saidIn(new TimeInterval(known.when().earliestMillis(), latestMillis)));

@@ -296,6 +296,24 @@ class ReadingOrderTest {
         assertThat(dock.evidence()).isEqualTo("9");
     }
 
+    @ParameterizedTest
+    @CsvSource({"nothing, 12", "a value, unchecked", "out of service, unchecked"})
+    void aRemovedHistoryRulesOutAnEarlierPushOnlyIfItCoversWhatTheSensorSaid(String said, String evidence) {
+        long pushedMillis = dock.nowMillis - 60_000;
+        if (!said.equals("nothing")) {
+            dock.answer(dock.charge(false), said.equals("a value") ? 3 : OUT);
+        }
+        dock.run(100_000);
+        dock.uploadHistory(1, dock.nowMillis - 2_000);
+        dock.uploadHistory(0, dock.nowMillis - 1_000);
+        dock.restart();
+        dock.removeAndRegisterAgain();
+
+        dock.push(12, pushedMillis);
+
+        assertThat(dock.evidence()).isEqualTo(evidence);
+    }
+
     @Test
     void aSecondValueForOneTimeIsRefusedThoughItsClockIsAhead() {
         long takenMillis = dock.nowMillis + 2_000;
