@@ -5,6 +5,6 @@ An independent check of the connectors found it on real processes, and `lab/bugs
 **Cause.** A search that may not wait leaves out a reading whose successor is being saved. The filter took such a sensor for one that was never read.
 
 **Fix.** A search that selects by time may wait 2 s for the saving. It still reads no sensor.
-A saving that a fault holds up for longer can still hide its sensor. Refusing that page needs a mark on the row, which today looks like that of a sensor with only a history.
+If a fault holds the saving up for longer, the row gets the reason `shard-unavailable`, and the page a 503. That 503 is the cost.
 
-**Test.** `FeatureSearchTest.aSearchThatSelectsWaitsForReadingsThatAreBeingSaved`.
+**Test.** `FeatureSearchTest.aSearchThatSelectsWaitsForReadingsThatAreBeingSaved` and `aSelectionIsRefusedIfAReadingIsStillBeingSaved`, and `DoubtedReadingsTest`.

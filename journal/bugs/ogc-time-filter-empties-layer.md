@@ -22,4 +22,4 @@ But with either language GDAL 3.6 then reads `id = 'a' or id = 'b'` as a request
 
 **Tests.** `OgcTest.gdalFiltersByTheTimeOfTheLastReading` and `smallPagesListEachSensorThatWasLastReadInAPastInterval`, and `FeatureSearchTest.noEmptyPageLinksToAnother`.
 
-**Cost.** An interval that begins in the past used to give every sensor. An app that wants that must leave `datetime` out. A filter that compares `last_taken_at` with a future time, or `forecast_for` with a past one, is still taken for one on the other column.
+**Cost.** An interval that begins in the past used to give every sensor. An app that wants that must leave `datetime` out. A filter that compares `last_taken_at` with a future time, or `forecast_for` with a past one, is still taken for one on the other column. Both give the same request, and the one way round that failed, as above. `OgcTest.gdalFindsNoSensorThatWasLastReadInTheFuture` is expected to fail.

@@ -20,7 +20,7 @@ from sources import CONTROL, OneServer, iso, register, search, verdict
 with OneServer() as rig:
     register(rig, ["dock"])
     now = time.time()
-    old = {"value": 12, "taken_at": iso(now - 100)}
+    old = {"value": 12, "out_of_service": False, "taken_at": iso(now - 100)}
     own = {"value": 0, "taken_at": iso(now - 80)}
     closure = {"out_of_service": True, "taken_at": iso(now - 70), "as_of": iso(now - 70)}
     between = [own, closure] if CONTROL else [closure, own]

@@ -3,20 +3,31 @@ package org.harbinger.api;
 /**
  * What a sensor has sent by itself: a value, or that it is out of service.
  *
- * @param value NaN if it is out of service
+ * @param value NaN if it is out of service, or {@code reopens} with no value to give
  * @param takenAtMillis the Unix time at which it was measured. A repeat must give the same.
  * @param isBoolean whether the value, 1 or 0, stands for true or false. Only a kind with two states takes those.
  * @param asOfMillis a time at which its source still held it to be the sensor's newest, or 0. It is not the reading's date.
+ * @param reopens whether it takes back any "out of service" that its source gave with an earlier {@code asOfMillis}
  */
-public record PushedReading(String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis) {
+public record PushedReading(
+        String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis, boolean reopens) {
     /** Why a cluster with no gateways refuses a reading. It may be about to be restored, so a sender should keep the reading. */
     public static final String CLUSTER_IS_EMPTY = "no sensor has this id, since the cluster is empty";
+
+    /** Why a time is refused. */
+    public static final String IS_AHEAD =
+            "is over 5 s in the future; check the clock and the time zone of whatever set it";
 
     public PushedReading {
         Names.requireId("id", id);
         Refusal.require(!Double.isInfinite(value), "value", "must be a number");
         Refusal.require(!isBoolean || value == 0 || value == 1, "value", "must be 0 or 1 for a boolean");
         Refusal.require(asOfMillis == 0 || asOfMillis >= takenAtMillis, "as_of", "must not be before taken_at");
+        Refusal.require(!reopens || asOfMillis != 0, "as_of", "is required to reopen a sensor");
+    }
+
+    public PushedReading(String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis) {
+        this(id, value, takenAtMillis, isBoolean, asOfMillis, false);
     }
 
     public PushedReading(String id, double value, long takenAtMillis, boolean isBoolean) {
@@ -37,11 +48,21 @@ public record PushedReading(String id, double value, long takenAtMillis, boolean
         return new PushedReading(id, Double.NaN, takenAtMillis);
     }
 
+    public static PushedReading reopened(String id, long asOfMillis) {
+        return new PushedReading(id, Double.NaN, asOfMillis, false, asOfMillis, true);
+    }
+
     public PushedReading asOf(long millis) {
-        return new PushedReading(id, value, takenAtMillis, isBoolean, millis);
+        return new PushedReading(
+                id, value, takenAtMillis, isBoolean, millis, reopens && (millis != 0 || Double.isNaN(value)));
+    }
+
+    /** The same, from a source that held the sensor to be in service at its {@code asOfMillis} if it gives a value. */
+    public PushedReading reopening() {
+        return new PushedReading(id, value, takenAtMillis, isBoolean, asOfMillis, !isOutOfService());
     }
 
     public boolean isOutOfService() {
-        return Double.isNaN(value);
+        return Double.isNaN(value) && !reopens;
     }
 }

@@ -21,7 +21,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
+import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
+import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
+import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.gbfs.FeedClient;
@@ -141,6 +146,31 @@ class GbfsFeedTest {
 
         assertThat(state("p1").sensor().gateway()).isEqualTo("paris");
         assertThat(fetched).containsOnlyOnce("station_information");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStationThatReopensWithNoCountIsUnchecked(boolean restarts) throws Exception {
+        long reported = feedSeconds - 600;
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 12, false, reported));
+        FeedFollower follower = follower("station_status");
+        follower.round();
+
+        publishStations("station_status", 60, "{'station_id': 1, 'is_renting': true}");
+        (restarts ? follower("station_status") : follower).round();
+        assertThat(onlyLabel()).isEqualTo(Label.UNCHECKED);
+
+        publishStations("station_status", 60, status(1, 12, false, reported));
+        follower.round();
+        assertThat(onlyLabel()).isEqualTo(Label.REJECTED);
+
+        publishStations("station_status", 60, "{'station_id': 1, 'is_renting': true}");
+        follower.round();
+        publishStations("station_status", 60, status(1, 12, true, reported));
+        follower.round();
+        assertThat(state("p1").reading().value()).isEqualTo(12);
+        assertThat(state("p1").answeredOutOfService()).isFalse();
     }
 
     @ParameterizedTest
@@ -270,6 +300,11 @@ class GbfsFeedTest {
                 null,
                 new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK, log),
                 RealHost.CLOCK);
+    }
+
+    private Label onlyLabel() {
+        Query query = Query.of("bike-dock", Area.EVERYWHERE, Range.atLeast(5), Mode.RELIABLE);
+        return server.client.search(query).join().rows().label(0);
     }
 
     private SensorState state(String id) {

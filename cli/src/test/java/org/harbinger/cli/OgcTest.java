@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** OGC API - Features on a real server, through GDAL and by plain HTTP. */
@@ -87,6 +88,14 @@ class OgcTest {
                 .containsExactly("r/0");
         assertThat(idsFromGdal("-where", "id = 'none' or name = 'Weir'")).containsExactly("r/1");
         assertThat(idsFromGdal("-where", "id = 'r/3' or id = 'r/4'")).containsExactlyInAnyOrder("r/3", "r/4");
+    }
+
+    @Test
+    @ExpectedToFail("GDAL sends the same request for a filter on either time column")
+    void gdalFindsNoSensorThatWasLastReadInTheFuture() throws Exception {
+        Instant soon = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
+
+        assertThat(idsFromGdal("-where", "last_taken_at > '" + soon + "'")).isEmpty();
     }
 
     @Test

@@ -20,7 +20,11 @@ public final class PushLines {
 
     public static PushedReading read(Fields fields) {
         PushedReading reading = readingIn(fields.allowOnly(FIELDS));
-        return fields.has("as_of") ? reading.asOf(fields.timeMillis("as_of")) : reading;
+        if (!fields.has("as_of")) {
+            return reading;
+        }
+        PushedReading stated = reading.asOf(fields.timeMillis("as_of"));
+        return fields.has("out_of_service") ? stated.reopening() : stated;
     }
 
     /** A sensor that is out of service matches nothing, so a value beside that is left out. */
@@ -32,6 +36,9 @@ public final class PushLines {
         long takenAtMillis = fields.timeMillis("taken_at");
         if (fields.flag("out_of_service", false)) {
             return PushedReading.outOfService(fields.id("id"), takenAtMillis);
+        }
+        if (fields.has("out_of_service") && fields.has("as_of") && !fields.has("state") && !fields.has("value")) {
+            return PushedReading.reopened(fields.id("id"), takenAtMillis);
         }
         Refusal.require(!fields.has("state") || !fields.has("value"), "state", "cannot go with value");
         return fields.has("state")
@@ -45,11 +52,12 @@ public final class PushLines {
                 Json.MAPPER.writer().withRootValueSeparator("").createGenerator(out)) {
             for (PushedReading reading : readings) {
                 json.writeStartObject().writeStringProperty("id", reading.id());
-                if (reading.isOutOfService()) {
-                    json.writeBooleanProperty("out_of_service", true);
-                } else if (reading.isBoolean()) {
+                if (reading.isOutOfService() || reading.reopens()) {
+                    json.writeBooleanProperty("out_of_service", reading.isOutOfService());
+                }
+                if (reading.isBoolean()) {
                     json.writeBooleanProperty("state", reading.value() == 1);
-                } else {
+                } else if (!Double.isNaN(reading.value())) {
                     json.writeNumberProperty("value", reading.value());
                 }
                 json.writeStringProperty(

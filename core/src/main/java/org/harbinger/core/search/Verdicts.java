@@ -3,6 +3,7 @@ package org.harbinger.core.search;
 import java.util.function.IntPredicate;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
+import org.harbinger.api.Range;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Rows;
@@ -262,7 +263,9 @@ final class Verdicts {
     /** Why a sensor is unchecked, as far as any replica can tell. The coordinator overrides it where the leader refused a read. */
     Reason reason(int n, LeaderTimestamp time) {
         if (isDoubted(n)) {
-            return Reason.NOT_WAITED;
+            // A search for every value waits for no sensor, so it has spent its whole wait on the saving.
+            boolean waited = query.waitMillis() > 0 && query.range().equals(Range.UNBOUNDED);
+            return waited ? Reason.SHARD_UNAVAILABLE : Reason.NOT_WAITED;
         }
         if (sensors.misses(n) > 0 || sensors.has(n, SensorTable.CUT_OFF)) {
             return Reason.NO_REPLY;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.JsonValues;
@@ -89,8 +90,13 @@ final class StationReadings {
             if (sensor == null || (last != null && updatedMillis < last.copyMillis)) {
                 return;
             }
+            boolean isOpen = false;
             try {
-                Statement statement = statementOf(id, station, updatedMillis, nowMillis);
+                Names.requireId("id", sensor);
+                isOpen = isOn(station, "is_installed") && isOn(station, "is_renting");
+                // A closure is the publisher's statement. The station itself has often been silent for weeks.
+                Statement statement =
+                        isOpen ? countOf(id, station, nowMillis) : new Statement(Double.NaN, updatedMillis);
                 long lastReportMillis = last == null ? 0 : last.reportMillis;
                 long reportMillis = Double.isNaN(statement.value) ? lastReportMillis : statement.statedMillis;
                 if (reportMillis < lastReportMillis) {
@@ -99,9 +105,15 @@ final class StationReadings {
                 long dateMillis = dateOf(statement, last, latestMillis);
                 lastSent.put(id, new Sent(statement, dateMillis, updatedMillis, reportMillis));
                 entries.add(new Uploader.Entry(
-                        new PushedReading(sensor, statement.value, dateMillis).asOf(asOfMillis), "Station " + id));
+                        new PushedReading(sensor, statement.value, dateMillis)
+                                .asOf(asOfMillis)
+                                .reopening(),
+                        "Station " + id));
             } catch (Unusable why) {
                 problems.accept("Station " + id, why.getMessage());
+                if (isOpen && (last == null || Double.isNaN(last.statement.value))) {
+                    entries.add(new Uploader.Entry(PushedReading.reopened(sensor, asOfMillis), "Station " + id));
+                }
             } catch (Refusal why) {
                 problems.accept("Station " + id, "names no sensor: its " + why.getMessage());
             }
@@ -197,11 +209,7 @@ final class StationReadings {
         }
     }
 
-    /** A closure is the publisher's statement, and holds as of the file. A closed station itself has often been silent for weeks. */
-    private Statement statementOf(String id, Station station, long updatedMillis, long nowMillis) throws Unusable {
-        if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
-            return new Statement(Double.NaN, updatedMillis);
-        }
+    private Statement countOf(String id, Station station, long nowMillis) throws Unusable {
         String count = station.path("num_vehicles_available").isMissingNode()
                 ? "num_bikes_available"
                 : "num_vehicles_available";

@@ -1,5 +1,6 @@
 package org.harbinger.gateway.mqtt;
 
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
@@ -13,9 +14,13 @@ final class ArrivalTimes {
     /** A date is kept for this long after it, since a later message may have a time in the same second, or a slower journey. */
     private static final long KEPT_MILLIS = 10_000;
 
-    private record Last(long millis, boolean hadTime) {}
+    /** A message that comes this soon after another is taken to have been sent after it too. */
+    private static final long PROMPT_MILLIS = 1_500;
 
-    private static final Last NONE = new Last(0, true);
+    /** {@code datedHash} is of the sensor's last message with a time. */
+    private record Last(long millis, boolean hadTime, int datedHash) {}
+
+    private static final Last NONE = new Last(0, true, 0);
 
     private final Clock clock;
 
@@ -34,14 +39,24 @@ final class ArrivalTimes {
         long nowMillis = clock.wallMillis();
         long earliestMillis = Math.min(nowMillis, message.earliestMillis());
         long dateMillis = Math.max(earliestMillis, lastMillis(sensor, nowMillis) + 1);
-        remember(sensor, new Last(dateMillis, false), earliestMillis, nowMillis);
+        remember(
+                sensor,
+                new Last(dateMillis, false, recent.getOrDefault(sensor, NONE).datedHash),
+                earliestMillis,
+                nowMillis);
         return dateMillis;
     }
 
-    /** If a time in whole seconds is that of the second in which the sensor's last message came with no time, a moment just after that one. */
-    synchronized OptionalLong afterUndated(String sensor, long takenMillis) {
+    /**
+     * If a time in whole seconds is that of the second in which the sensor's last message came with no time, a moment just after that one.
+     * It is empty for a repeat, and for a message that was held up.
+     */
+    synchronized OptionalLong afterUndated(String sensor, long takenMillis, Message message) {
         Last last = recent.getOrDefault(sensor, NONE);
-        return !last.hadTime && last.millis / 1000 * 1000 == takenMillis
+        return !last.hadTime
+                        && last.millis / 1000 * 1000 == takenMillis
+                        && message.earliestMillis() < last.millis + PROMPT_MILLIS
+                        && last.datedHash != Arrays.hashCode(message.body())
                 ? OptionalLong.of(last.millis + 1)
                 : OptionalLong.empty();
     }
@@ -53,7 +68,11 @@ final class ArrivalTimes {
         // free.
         long untilMillis = takenMillis % 1000 == 0 ? takenMillis + 998 : takenMillis;
         if (untilMillis <= nowMillis + MOST_AHEAD_MILLIS && untilMillis > lastMillis(sensor, nowMillis)) {
-            remember(sensor, new Last(untilMillis, true), Math.min(nowMillis, message.earliestMillis()), nowMillis);
+            remember(
+                    sensor,
+                    new Last(untilMillis, true, Arrays.hashCode(message.body())),
+                    Math.min(nowMillis, message.earliestMillis()),
+                    nowMillis);
         }
     }
 

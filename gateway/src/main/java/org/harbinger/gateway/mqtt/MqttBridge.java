@@ -124,7 +124,7 @@ public final class MqttBridge implements AutoCloseable {
                 long takenMillis = sample.sentMillis().getAsLong() - sample.ageMillis();
                 if (!message.retained() && sample.ageMillis() == 0) {
                     // By its own time, the durable subscription's copy loses to the message before it.
-                    arrivals.afterUndated(sample.sensor(), takenMillis)
+                    arrivals.afterUndated(sample.sensor(), takenMillis, message)
                             .ifPresent(millis -> queue.add(new Uploader.Entry(
                                     new PushedReading(
                                                     sample.sensor(),

@@ -22,7 +22,10 @@ final class Packets {
 
     private static final int SESSION_EXPIRY_INTERVAL = 0x11;
     private static final int RECEIVE_MAXIMUM = 0x21;
-    private static final int KEEP_ALIVE_SECONDS = 5;
+
+    /** A broker counts its own pauses against this, and then hangs up with the messages that came meanwhile. */
+    private static final int KEEP_ALIVE_SECONDS = 60;
+
     private static final int SESSION_SECONDS = 7 * 86_400;
 
     /** How many messages may be unacknowledged. MQTT 3.1.1 cannot ask for this, and nothing relies on a broker keeping to it. */

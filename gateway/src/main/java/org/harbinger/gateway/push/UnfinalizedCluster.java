@@ -1,5 +1,6 @@
 package org.harbinger.gateway.push;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -9,7 +10,8 @@ import org.harbinger.wire.BulkReport;
 
 /**
  * Sends a batch again without {@code as_of} if that is refused, as it is before cluster version 9. A correction is then dated just after what
- * it replaces, if that makes it at most five minutes younger, as release 0.3.0 did. Remove this class together with version 8.
+ * it replaces, if that makes it at most five minutes younger, as release 0.3.0 did.
+ * If only a wrong clock got it refused, the line keeps its date.
  */
 final class UnfinalizedCluster implements Uploader.Destination {
     private static final long MOST_MOVED_MILLIS = 300_000;
@@ -31,10 +33,28 @@ final class UnfinalizedCluster implements Uploader.Destination {
 
     @Override
     public CompletableFuture<BulkReport> push(List<PushedReading> readings) {
-        return cluster.push(readings)
-                .thenCompose(report -> report.refused().stream().anyMatch(line -> "as_of".equals(line.parameter()))
-                        ? cluster.push(readings.stream().map(this::withoutAsOf).toList())
-                        : CompletableFuture.completedFuture(report));
+        return cluster.push(readings).thenCompose(report -> {
+            List<BulkReport.RefusedLine> refused = report.refused().stream()
+                    .filter(line -> "as_of".equals(line.parameter()))
+                    .toList();
+            if (refused.isEmpty()) {
+                return CompletableFuture.completedFuture(report);
+            }
+            List<PushedReading> again = new ArrayList<>(readings);
+            if (refused.getFirst().detail().endsWith(PushedReading.IS_AHEAD)) {
+                refused.stream()
+                        .map(line -> line.line() - 1)
+                        .filter(index -> !needsAsOf(again.get(index)))
+                        .forEach(index -> again.set(index, again.get(index).asOf(0)));
+            } else {
+                again.replaceAll(reading -> needsAsOf(reading) ? reading : withoutAsOf(reading));
+            }
+            return cluster.push(again);
+        });
+    }
+
+    private static boolean needsAsOf(PushedReading reading) {
+        return reading.reopens() && Double.isNaN(reading.value());
     }
 
     private synchronized PushedReading withoutAsOf(PushedReading reading) {

@@ -13,6 +13,7 @@ import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class ConnectionPartsTest {
@@ -66,6 +67,26 @@ class ConnectionPartsTest {
 
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1000);
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1001);
+    }
+
+    @Test
+    void aPausedBrokerKeepsTheConnectionForAsLongAsWeDo() {
+        Broker broker = new Broker(URI.create("mqtt://localhost"), "", "", TlsFiles.NONE, true);
+
+        int keepAliveSeconds = Packets.connect(broker, "b", false).getUnsignedShort(10);
+
+        assertThat(keepAliveSeconds).isBetween(Connection.SILENCE_SECONDS, 300);
+    }
+
+    @Test
+    @ExpectedToFail("a stall that ends before the next ping leaves no trace")
+    void aMessageThatStalledBetweenTwoPingsIsNotDatedLate() {
+        Pings pings = new Pings(0);
+        pings.sent(1_000);
+        pings.answered(1_020);
+        long publishedMillis = 1_100;
+
+        assertThat(pings.earliestMillis(publishedMillis + 800)).isLessThanOrEqualTo(publishedMillis);
     }
 
     @Test

@@ -323,11 +323,15 @@ class MessageReaderTest {
         Message message = new Message("any", new byte[0], false, clock.wallMillis(), null);
         assertThat(arrivals.dateMillis("a", message)).isEqualTo(second + 300);
 
-        assertThat(arrivals.afterUndated("a", second)).hasValue(second + 301);
-        assertThat(arrivals.afterUndated("a", second - 1000)).isEmpty();
-        assertThat(arrivals.afterUndated("a", second + 100)).isEmpty();
+        assertThat(arrivals.afterUndated("a", second, message)).hasValue(second + 301);
+        assertThat(arrivals.afterUndated("a", second - 1000, message)).isEmpty();
+        assertThat(arrivals.afterUndated("a", second + 100, message)).isEmpty();
+        Message heldUp = new Message("any", new byte[0], false, second + 3_000, null);
+        assertThat(arrivals.afterUndated("a", second, heldUp)).isEmpty();
         arrivals.noteDated("a", second, message);
-        assertThat(arrivals.afterUndated("a", second)).isEmpty();
+        assertThat(arrivals.afterUndated("a", second, message)).isEmpty();
+        assertThat(arrivals.dateMillis("a", message)).isEqualTo(second + 999);
+        assertThat(arrivals.afterUndated("a", second, message)).as("a repeat").isEmpty();
     }
 
     private List<Sample> read(MessageFormat format, String valuePath, String timePath, String body) {

@@ -139,8 +139,10 @@ final class PushWriter {
             return Verdict.refused(Refusal.invalid("as_of", "cannot be used until the upgrade is finalized"));
         }
         if (reading.takenAtMillis() > nowMillis + EvidenceAge.SKEW_MILLIS) {
-            return Verdict.refused(Refusal.invalid(
-                    "taken_at", "is over 5 s in the future; check the clock and the time zone of whatever set it"));
+            return Verdict.refused(Refusal.invalid("taken_at", PushedReading.IS_AHEAD));
+        }
+        if (reading.asOfMillis() > nowMillis + EvidenceAge.SKEW_MILLIS) {
+            return Verdict.refused(Refusal.invalid("as_of", PushedReading.IS_AHEAD));
         }
         return reading.takenAtMillis() < nowMillis - OLDEST_MILLIS
                 ? Verdict.refused(Refusal.invalid("taken_at", "is over a year ago; check the clock of whatever set it"))
@@ -152,9 +154,10 @@ final class PushWriter {
                 .setId(reading.id())
                 .setTakenAtMs(reading.takenAtMillis())
                 .setAheadMs((int) Math.max(0, reading.takenAtMillis() - nowMillis))
-                .setAsOfMs(Math.min(reading.asOfMillis(), nowMillis + EvidenceAge.SKEW_MILLIS))
+                .setAsOfMs(reading.asOfMillis())
+                .setReopens(reading.reopens())
                 .setGateway(gateway);
-        return (reading.isOutOfService() ? push : push.setValue(reading.value())).build();
+        return (Double.isNaN(reading.value()) ? push : push.setValue(reading.value())).build();
     }
 
     private CompletableFuture<List<Optional<Verdict>>> tryAll(List<Offer> pushes, RequestArrival arrival) {

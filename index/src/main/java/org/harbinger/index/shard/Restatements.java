@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/restated-readings.md.
  */
 final class Restatements {
-    /** In place of an {@code as_of}: the last push is from before there were any, so it may be a feed's or another source's. */
+    /** In place of an {@code as_of}: the last push may be another source's too, or is from before there were any. */
     private static final long UNKNOWN_SOURCE = 1;
 
     private Restatements() {}
@@ -40,13 +40,17 @@ final class Restatements {
         if (asOfMillis == 0) {
             if (push.getTakenAtMs() > lastMillis) {
                 state.uplinks.setAsOfMillis(slot, 0);
-            } else if (push.hasValue() && state.uplinks.asOfMillis(slot) > UNKNOWN_SOURCE) {
+            } else if (state.uplinks.asOfMillis(slot) > UNKNOWN_SOURCE) {
                 keepBehindClosure(state, slot, value, push.getTakenAtMs() - push.getAheadMs());
             }
             return null;
         }
         if (state.uplinks.asOfMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
             state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
+        }
+        if (push.getReopens() && !push.hasValue()) {
+            reopen(state, slot, asOfMillis);
+            return PushFate.PUSH_FATE_KNOWN;
         }
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
         if (lastAsOfMillis == 0 && latestMillis(push) < lastMillis) {
@@ -64,7 +68,11 @@ final class Restatements {
             boolean isNewValue = push.hasValue() && push.getTakenAtMs() > lastMillis;
             return differs && !isNewValue ? PushFate.PUSH_FATE_KNOWN : null;
         }
-        state.uplinks.setAsOfMillis(slot, asOfMillis);
+        boolean prolongsAnothersClosure = !push.hasValue()
+                && known != null
+                && Float.isNaN(known.value())
+                && (lastAsOfMillis <= UNKNOWN_SOURCE || known.source() != Source.PUSHED);
+        state.uplinks.setAsOfMillis(slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
         if (known == null
                 || !differs
                 || push.getTakenAtMs() > lastMillis
@@ -80,7 +88,25 @@ final class Restatements {
         return PushFate.PUSH_FATE_KNOWN;
     }
 
-    /** Puts a value from before a closure into the model, as if it had come in order, so that no reopening goes back behind it. */
+    /** Leaves the sensor unchecked, if the newest thing known of it is a closure that this source may have stated earlier. */
+    private static void reopen(ShardState state, int slot, long asOfMillis) {
+        NewestObservation known = state.newest.get(slot);
+        long lastAsOfMillis = state.uplinks.asOfMillis(slot);
+        if (known == null
+                || known.source() != Source.PUSHED
+                || !Float.isNaN(known.value())
+                || lastAsOfMillis == 0
+                || asOfMillis <= lastAsOfMillis
+                || asOfMillis < state.uplinks.lastMillis(slot)) {
+            return;
+        }
+        if (lastAsOfMillis != UNKNOWN_SOURCE) {
+            state.uplinks.setAsOfMillis(slot, asOfMillis);
+        }
+        dispute(state, slot, known);
+    }
+
+    /** Notes a push from before a closure, as if it had come in order, so that no reopening goes back behind it. */
     private static void keepBehindClosure(ShardState state, int slot, double value, long dateMillis) {
         NewestObservation known = state.newest.get(slot);
         Forecaster forecaster = state.contents.forecaster();
@@ -89,7 +115,11 @@ final class Restatements {
                 && dateMillis < known.when().earliestMillis()
                 && dateMillis > Math.max(forecaster.lastReadMillis(slot), state.table.takenAtMillis(slot))
                 && !state.locationEpochs.rulesOut(slot, dateMillis)) {
-            forecaster.observe(slot, value, dateMillis);
+            if (Double.isNaN(value)) {
+                state.uplinks.setAsOfMillis(slot, UNKNOWN_SOURCE);
+            } else {
+                forecaster.observe(slot, value, dateMillis);
+            }
         }
     }
 
@@ -98,11 +128,12 @@ final class Restatements {
         return push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
     }
 
-    /** Whether a value is known that is surely later. */
+    /** Whether something is known that is surely later, other than a closure which the push takes back. */
     private static boolean isOutdated(ShardState state, int slot, NewestObservation known, Push push) {
         long latestMillis = latestMillis(push);
+        boolean replacesClosure = Float.isNaN(known.value()) && (push.getReopens() || !push.hasValue());
         return latestMillis < state.contents.forecaster().lastReadMillis(slot)
-                || (!Float.isNaN(known.value()) && latestMillis < state.uplinks.lastMillis(slot));
+                || (!replacesClosure && latestMillis < state.uplinks.lastMillis(slot));
     }
 
     /** Takes the push as if what it replaces had never come. It fails only if it may be from the sensor's former place. */

@@ -11,6 +11,8 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pushes with an {@code as_of}. */
 class RestatedReadingsTest {
@@ -132,6 +134,49 @@ class RestatedReadingsTest {
     }
 
     @Test
+    void aReopeningWithNoValueTakesBackOnlyItsSourcesEarlierClosure() {
+        push(said("d", 20, 900, 910), said("d", CLOSED, 930, 930));
+        push(PushedReading.reopened("d", startMillis + 920_000));
+        assertThat(label()).isEqualTo(Label.REJECTED);
+
+        push(PushedReading.reopened("d", startMillis + 940_000), said("d", CLOSED, 930, 930));
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+
+        push(said("d", CLOSED, 950, 950).asOf(0), PushedReading.reopened("d", startMillis + 960_000));
+        assertThat(label()).isEqualTo(Label.REJECTED);
+    }
+
+    @Test
+    void anEarlierValueThatDoesNotReopenOnlyPutsAClosureInDoubt() {
+        push(said("d", CLOSED, 930, 930));
+        for (long asOfMillis : new long[] {940_000, 950_000}) {
+            push(PushedReading.of("d", 20, startMillis + 920_000).asOf(startMillis + asOfMillis));
+            assertThat(label()).isEqualTo(Label.UNCHECKED);
+        }
+    }
+
+    @Test
+    void anAsOfThatIsFarAheadSavesNothing() {
+        cluster.await(cluster.registry().push(List.of(said("d", 20, 900, 1_010)), ""));
+
+        assertThat(cluster.await(cluster.registry().get("d")).reading()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReopeningDoesNotTakeBackTheSensorsOwnFault(boolean faultIsLate) {
+        push(said("d", 20, 900, 910));
+        var between = List.of(said("d", CLOSED, 920, 920).asOf(0), said("d", CLOSED, 930, 930));
+        (faultIsLate ? between.reversed() : between).forEach(this::push);
+
+        push(said("d", CLOSED, 940, 940), said("d", 20, 900, 950), said("d", 20, 900, 960));
+        assertThat(label()).isEqualTo(Label.UNCHECKED);
+
+        push(said("d", 20, 970, 970));
+        assertThat(label()).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @Test
     void aCorrectionIsNoJump() {
         push(said("d", 0, 940, 950));
         push(said("d", 20, 940, 960));
@@ -144,7 +189,9 @@ class RestatedReadingsTest {
     }
 
     private PushedReading said(String id, double value, int takenSeconds, int asOfSeconds) {
-        return new PushedReading(id, value, startMillis + 1000L * takenSeconds).asOf(startMillis + 1000L * asOfSeconds);
+        return new PushedReading(id, value, startMillis + 1000L * takenSeconds)
+                .asOf(startMillis + 1000L * asOfSeconds)
+                .reopening();
     }
 
     private void push(PushedReading... readings) {

@@ -7,10 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Sensor;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.ShardReplicas;
@@ -68,7 +70,30 @@ class DoubtedReadingsTest {
                 .isZero();
     }
 
+    @Test
+    void aSearchForEveryValueReadsNoSensorThoughItMayWait() {
+        cluster.register(20);
+        Query query = Query.of(TestCluster.KIND, Area.EVERYWHERE, Range.UNBOUNDED, Mode.RELIABLE);
+        int unread = cluster.search("s0", query.withWaitMillis(0)).counts().unchecked();
+
+        assertThat(cluster.search("s0", query.withWaitMillis(2_000)).counts().unchecked())
+                .isPositive()
+                .isEqualTo(unread);
+    }
+
+    @Test
+    void aSearchForEveryValueSaysThatItWaitedInVain() {
+        Answer answer = searchAfterARefillThatOnlyTheLeaderApplied(Mode.RELIABLE, Range.UNBOUNDED, 100);
+
+        assertThat(answer.rows().hasReading(0)).isFalse();
+        assertThat(answer.rows().reason(0)).isEqualTo(Reason.SHARD_UNAVAILABLE);
+    }
+
     private Answer searchAfterARefillThatOnlyTheLeaderApplied(Mode mode) {
+        return searchAfterARefillThatOnlyTheLeaderApplied(mode, Range.atLeast(5), 0);
+    }
+
+    private Answer searchAfterARefillThatOnlyTheLeaderApplied(Mode mode, Range range, int waitMillis) {
         String leader = shard("s0").leader();
         var acknowledged = push(leader, 20);
         var table = ((ShardMachine) shard(leader).machine()).contents().table();
@@ -77,8 +102,8 @@ class DoubtedReadingsTest {
         cluster.sim.network().isolate(cluster.machine(leader));
         cluster.await(acknowledged);
 
-        Query query = Query.of(TestCluster.KIND, TestCluster.nearby().area(), Range.atLeast(5), mode);
-        Answer answer = cluster.search(leader.equals("s0") ? "s1" : "s0", query.withWaitMillis(0));
+        Query query = Query.of(TestCluster.KIND, TestCluster.nearby().area(), range, mode);
+        Answer answer = cluster.search(leader.equals("s0") ? "s1" : "s0", query.withWaitMillis(waitMillis));
         assertThat(answer.complete()).isTrue();
         return answer;
     }

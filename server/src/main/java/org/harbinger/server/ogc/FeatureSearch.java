@@ -11,12 +11,15 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Field;
+import org.harbinger.api.Label;
 import org.harbinger.api.LaterTime;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Projection;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
+import org.harbinger.api.Rows;
 import org.harbinger.runtime.Loop;
 import org.harbinger.server.routes.SearchRoute;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +97,7 @@ record FeatureSearch(SearchRoute.Index index) {
                         loop)
                 .thenCompose(Function.identity())
                 .join();
-        if (!answer.complete()) {
+        if (!answer.complete() || (query.waitMillis() > 0 && withholdsReadings(answer.rows()))) {
             throw new Refusal(
                     Refusal.Code.UNAVAILABLE,
                     "part of the cluster did not answer, so sensors could be missing; start again from the first page");
@@ -103,5 +106,13 @@ record FeatureSearch(SearchRoute.Index index) {
                 .mapToObj(row -> Feature.of(answer, row))
                 .toList();
         return new Page(features, answer.counts().inScope(), answer.nextCursor());
+    }
+
+    /** A filter would take such a sensor for one that has never been read. */
+    private static boolean withholdsReadings(Rows rows) {
+        return IntStream.range(0, rows.size())
+                .anyMatch(row -> rows.label(row) == Label.UNCHECKED
+                        && !rows.hasReading(row)
+                        && rows.reason(row) == Reason.SHARD_UNAVAILABLE);
     }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Counts;
+import org.harbinger.api.Label;
 import org.harbinger.api.Query;
+import org.harbinger.api.Reason;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Rows;
 import org.harbinger.runtime.Cancellable;
@@ -39,6 +42,18 @@ class FeatureSearchTest {
                         FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE), "gis", new AtOnce(), _ -> {}))
                 .isInstanceOfSatisfying(
                         Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAVAILABLE));
+    }
+
+    @Test
+    void aSelectionIsRefusedIfAReadingIsStillBeingSaved() {
+        Rows rows = new Rows(1);
+        rows.setReason(rows.add(new byte[] {'d'}, Label.UNCHECKED, 0.9f), Reason.SHARD_UNAVAILABLE);
+        Answer found = new Answer(Counts.NONE, 0, rows, true, List.of(), null, 0).withForecastFor(OptionalLong.of(0));
+        FeatureSearch search = new FeatureSearch((_, _, _) -> CompletableFuture.completedFuture(found));
+        Query query = FeatureSearch.everyValue("bike-dock", Area.EVERYWHERE);
+
+        assertThatThrownBy(() -> search.find(query, _ -> true, "gis", new AtOnce(), _ -> {}))
+                .hasMessageContaining("sensors could be missing");
     }
 
     @Test
