@@ -115,7 +115,8 @@ def check_writes(history: History, verdict: Verdict) -> None:
         missing = refused_as_missing(e)  # checks/missing.py judges each of these.
         if e["status"] == 401:
             # A recovery replaces the token before its command ends, and only then do the writers get the new one.
-            outdated = any(r["t0"] <= e["t1"] for r in history.of("recovered", replaced=e["token"]))
+            recoveries = history.of("recovered", replaced=e["token"])
+            outdated = any(r["t0"] <= e["t1"] and e["t0"] <= r["t1"] + 1000 for r in recoveries)
             verdict.expect("P43", "only a token that a recovery has replaced gets a 401", outdated, where)
         if e["method"] == "POST":
             if e["status"] == 200:

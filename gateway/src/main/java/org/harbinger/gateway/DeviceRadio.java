@@ -122,11 +122,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         Devices listed = devices;
         start(sensor, listed, done, (device, sentMillis) -> {
             Optional<Answer> answer = (device.isCoap() ? coap : http).ask(device, patience);
-            long cachedMillis =
-                    answer.map(given -> given.cachedMillis().orElse(0)).orElse(0L);
-            listed.forEachSibling(
-                    sensor,
-                    (sibling, its) -> share(sibling, replyIn(its, answer, sentMillis), sentMillis, cachedMillis));
+            answer.ifPresent(
+                    given -> listed.forEachSibling(sensor, (sibling, its) -> share(sibling, its, given, sentMillis)));
             return replyIn(device, answer, sentMillis);
         });
     }
@@ -148,7 +145,9 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     }
 
     /** A boolean goes as one, since only the servers know whether its kind has two states. */
-    private void share(String sibling, Reply reply, long sentMillis, long cachedMillis) {
+    private void share(String sibling, Device device, Answer answer, long sentMillis) {
+        Reply reply = replyIn(device, Optional.of(answer), sentMillis);
+        long cachedMillis = answer.cachedMillis().orElse(0);
         long ageMillis = reply.ageMillis().orElse(0);
         if (hasUsefulValue(reply)) {
             siblingValues.offer(
@@ -157,9 +156,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         } else if (reply.result() == Result.RESULT_OUT_OF_SERVICE && cachedMillis <= Payloads.OLDEST_USEFUL_MILLIS) {
             // A fault with no time holds as of the answer. One beside a stored sample began just after that, at the
             // earliest.
-            long agoMillis = ageMillis == Payload.UNKNOWN_AGE_MILLIS
-                    ? cachedMillis
-                    : Math.max(0, ageMillis - SAMPLE_DATES_SPREAD_MILLIS);
+            long afterMillis = Payloads.statesTime(answer.body(), device.format(), sentMillis - ageMillis)
+                    ? 1
+                    : SAMPLE_DATES_SPREAD_MILLIS;
+            long agoMillis =
+                    ageMillis == Payload.UNKNOWN_AGE_MILLIS ? cachedMillis : Math.max(0, ageMillis - afterMillis);
             siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - agoMillis));
         }
     }

@@ -18,8 +18,8 @@ final class HeaderAge {
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
 
     /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
-    private static final Pattern CACHE_REPORT =
-            Pattern.compile("(?i)(?!(.*-)?(no|not|skip|bypass|disable)-cached?$)(.*-)?cached?(-status)?");
+    private static final Pattern CACHE_REPORT = Pattern.compile(
+            "(?i)(?!(.*-)?(no|not|skip|bypass|disable)-cached?$)(.*-)?cached?(-(status|state|result|hit|remote|lookup))?");
 
     /** Says that the device was asked, or that nothing is cached. */
     private static final String MISS_WORD =
@@ -35,8 +35,9 @@ final class HeaderAge {
     private static final Pattern WORDY_MISS =
             Pattern.compile("(?i)(?!.*(hit|stale|old|updating|=))(.*[^a-z])?miss([^a-z].*)?");
 
-    /** A cache that has forwarded a request may still answer from its store, or with the answer to an earlier request. */
-    private static final Pattern REUSED = Pattern.compile("(?i);\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
+    /** A cache that has forwarded a request may still answer from its store, or a parent's, or with the answer to an earlier request. */
+    private static final Pattern REUSED = Pattern.compile(
+            "(?i)[\\s:](tcp_\\w*)?(hit|stale)(\\s|,|$)|;\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
 
     private static final Pattern CACHE_HITS = Pattern.compile("(?i)(.*-)?cache-hits");
 

@@ -40,6 +40,15 @@ final class Payloads {
         return saidAgoMillis == 0 ? Reply.OUT_OF_SERVICE : Reply.outOfService(saidAgoMillis);
     }
 
+    /** Whether a body states this very time for its value, and so needs no rounded age. */
+    static boolean statesTime(byte[] body, ReplyFormat format, long millis) {
+        try {
+            return new Payload(Payload.parse(body), format).takenMillis().equals(OptionalLong.of(millis));
+        } catch (Unusable _) {
+            return false;
+        }
+    }
+
     /** An age counts back from the request, however slow the reply was, since the device may have answered at once. */
     private static Reply dated(
             double value,

@@ -38,7 +38,7 @@ class SharedReplyTest {
     void aFaultHoldsFromJustAfterItsTimeOrElseAsOfTheAnswer() throws IOException {
         assertThat(shared("{'ok': false}")).containsExactly(PushedReading.outOfService("air", NOW));
         assertThat(shared("{'ok': false, 'air': 3, 'at': 1799999990}"))
-                .containsExactly(PushedReading.outOfService("air", NOW - 10_000 + 2_000));
+                .containsExactly(PushedReading.outOfService("air", NOW - 10_000 + 1));
     }
 
     @Test

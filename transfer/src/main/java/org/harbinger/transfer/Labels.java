@@ -24,6 +24,9 @@ final class Labels {
     private static final int MOST_QUANTITIES = 64;
     private static final int LEAST_ROWS = 8;
 
+    /** In a hash, marks a word that is unlikely to be a row's own name. */
+    private static final int NO_DIGIT = 1;
+
     /** These often name the quantity, but may also name a row or a place, so they count only if they differ within a sensor. */
     private static final Set<String> LIKELY_NAMES =
             Set.of("field", "key", "series", "topic", "measurement", "attribute", "signal");
@@ -32,7 +35,8 @@ final class Labels {
     private static final String SURE_NAME = "_field";
 
     /** The rows under one word. Four in five of their values lie from {@code low} to {@code high}. */
-    private record Run(long line, long fromMillis, long toMillis, boolean isSteady, double low, double high) {
+    private record Run(
+            long line, long fromMillis, long toMillis, boolean isSteady, boolean varies, double low, double high) {
         boolean isBeside(Run other) {
             long sharedMillis = Math.min(toMillis, other.toMillis) - Math.max(fromMillis, other.fromMillis);
             return 2 * sharedMillis > Math.min(toMillis - fromMillis, other.toMillis - other.fromMillis);
@@ -52,9 +56,7 @@ final class Labels {
             String text = row.others().get(index);
             int position = layout.others().get(index);
             ColumnName name = layout.names().get(position);
-            if (text.isEmpty()
-                    || !(Character.isLetter(text.charAt(0)) || text.startsWith("/"))
-                    || layout.filters().containsKey(position)) {
+            if (!isWord(text, name) || layout.filters().containsKey(position)) {
                 continue;
             }
             if (columns.size() < MOST_COLUMNS && !columns.contains(name)) {
@@ -62,10 +64,16 @@ final class Labels {
             }
             int column = columns.indexOf(name);
             if (column >= 0) {
-                hashes[column] = text.hashCode();
+                hashes[column] = text.hashCode() << 1 | (text.chars().anyMatch(Character::isDigit) ? 0 : NO_DIGIT);
             }
         }
         return Arrays.copyOf(hashes, columns.size());
+    }
+
+    private static boolean isWord(String text, ColumnName column) {
+        return LIKELY_NAMES.contains(column.plain())
+                ? text.chars().anyMatch(Character::isLetter)
+                : !text.isEmpty() && (Character.isLetter(text.charAt(0)) || text.startsWith("/"));
     }
 
     void requireOneQuantity(String sensor, boolean hasTwoStates, int column, IntUnaryOperator labelOfRow, Rows rows) {
@@ -80,6 +88,7 @@ final class Labels {
         byLabel.remove(0);
         ColumnName name = columns.get(column);
         boolean isLikely = LIKELY_NAMES.contains(name.plain());
+        boolean namesNoRow = byLabel.keySet().stream().allMatch(hash -> (hash & NO_DIGIT) != 0);
         List<Run> runs = byLabel.values().stream()
                 .map(own -> runOf(own.toIntArray(), rows))
                 .toList();
@@ -89,9 +98,10 @@ final class Labels {
                 boolean areApart = one.high < other.low || other.high < one.low;
                 boolean repeats = one.toMillis > one.fromMillis || other.toMillis > other.fromMillis;
                 boolean keepPace = one.isBeside(other) && one.isSteady && other.isSteady;
-                boolean levelsDiffer = isLikely ? one.isBeside(other) || (repeats && areApart) : keepPace && areApart;
+                boolean levelsDiffer =
+                        isLikely ? one.isBeside(other) || ((repeats || namesNoRow) && areApart) : keepPace && areApart;
                 // The two states of a timer keep pace too, but each under a word of its own.
-                boolean statesDiffer = isLikely && keepPace && (one.low < one.high || other.low < other.high);
+                boolean statesDiffer = isLikely && one.isBeside(other) && (one.varies || other.varies);
                 if (name.text().equals(SURE_NAME) || (hasTwoStates ? statesDiffer : levelsDiffer)) {
                     throw new BadFile("the " + name.text() + " of sensor " + sensor + " differs on lines " + one.line
                             + " and " + other.line
@@ -123,6 +133,7 @@ final class Labels {
                 times[0],
                 times[0] + spanMillis,
                 isSteady,
+                values[0] < values[values.length - 1],
                 values[tenth],
                 values[values.length - 1 - tenth]);
     }

@@ -507,6 +507,17 @@ class HistoryMeaningTest {
         assertThatThrownBy(() -> desk.loadHistory(topics)).hasMessageContaining("--where 'topic=");
     }
 
+    @Test
+    void keysTellQuantitiesApartInSingleRowsAndAfterADigit() throws IOException {
+        Desk desk = desk();
+        String keys = "id,time,value,key\n" + rows(1, 5, _ -> "3.6,battery") + rows(1, 300, _ -> "0.4,level");
+        String topics =
+                "id,time,value,topic\n" + rows(24, 3600, _ -> "3.6,70b/battery") + rows(144, 601, _ -> "0.4,70b/level");
+
+        assertThatThrownBy(() -> desk.loadHistory(keys)).hasMessageContaining("--where 'key=");
+        assertThatThrownBy(() -> desk.loadHistory(topics)).hasMessageContaining("--where 'topic=");
+    }
+
     private static String rows(int count, int gapSeconds, IntFunction<String> rest) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(n ->

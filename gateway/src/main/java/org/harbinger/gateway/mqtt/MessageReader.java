@@ -30,7 +30,7 @@ public final class MessageReader {
      * @param value NaN if it is out of service
      * @param sentMillis empty if the message has no time
      * @param ageMillis how long before that the value was measured
-     * @param asOfMillis if its date may be far too early, a time at which it was the sensor's newest; otherwise 0
+     * @param asOfMillis a time at which it may have been the sensor's newest, or 0
      */
     record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis, long asOfMillis) {
         Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis) {
@@ -115,13 +115,18 @@ public final class MessageReader {
                         quantity.sensor,
                         new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format)),
                         sentMillis);
+                boolean isDatedByUplink = sample.sentMillis.equals(sentMillis) && sample.ageMillis == 0;
+                // A fault counts only if it is as of a later time than the value before it.
                 samples.add(
                         uplink != null
-                                        && uplink.isLate()
                                         && !uplinkTimes.isSurelyOvertaken(quantity.sensor, uplink)
-                                        && sample.sentMillis.equals(sentMillis)
-                                        && sample.ageMillis == 0
-                                ? new Sample(sample.sensor, sample.value, sentMillis, 0, uplink.receivedMillis())
+                                        && (Double.isNaN(sample.value) || (uplink.isLate() && isDatedByUplink))
+                                ? new Sample(
+                                        sample.sensor,
+                                        sample.value,
+                                        sample.sentMillis,
+                                        sample.ageMillis,
+                                        uplink.receivedMillis())
                                 : sample);
             } catch (Unusable why) {
                 problems.accept(why.getMessage() + " (sensor " + quantity.sensor + ")");

@@ -302,6 +302,14 @@ class MessageReaderTest {
     }
 
     @Test
+    void aFaultThatIsBarelyLateHoldsAsOfItsArrival() {
+        String fault = CHIRPSTACK.replace("'battery': 3.6", "'in_service': false");
+
+        assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", fault))
+                .containsExactly(new Sample("0101", Double.NaN, EIGHT, 0, SetClock.START_MILLIS + 200));
+    }
+
+    @Test
     void anUndatedMessageIsDatedByItsArrivalOnlyWhileThePingsAreOnTime() {
         Pings pings = new Pings(0);
         pings.sent(1_000);
