@@ -5,7 +5,7 @@ Independent checks left these suspicions. Scripts are in `lab/bugs/connectors`, 
 | Lead | Outcome |
 |---|---|
 | Packet ids come round behind a backlog of over 65,535 under MQTT 3.1.1 | Held. `bridge_outlasts_packet_ids.py` saved 70,000 of 70,000 through a restart, on Mosquitto 2.0.11. |
-| A paused broker makes messages with no time look fresh | Held. In `bridge_behind_paused_broker.py`, the latest date was 0.6 s before publication. |
+| A paused broker makes messages with no time look fresh | Held. In `bridge_behind_paused_broker.py`, the latest date was 0.6 s before publication. A later run showed [another bug](bugs/paused-broker-drops-bridge.md). |
 | A cached reply is pushed for a sibling as fresh | Not run. By reading, a sibling's value gets the same age as a read's. |
 | A slow radio gateway | [Fixed](bugs/bridge-slow-radio-gateway.md) |
 | A passing refusal drops a feed's stations | `gbfs_passing_refusal_drops_all_stations.py` holds. |

@@ -9,4 +9,4 @@
 **Fix.** While pings come back on time, it is dated by its arrival less the last round trip. Otherwise the old bound holds.
 The cost is that a stall which ends before the next ping is overdue goes unseen, so a date can then be up to 1.1 s too late. Twenty pings a second would keep the bound exact, but would load a metered link all day and still lose the closest messages.
 
-**Test.** `MessageReaderTest.anUndatedMessageIsDatedByItsArrivalOnlyWhileThePingsAreOnTime`.
+**Test.** `MessageReaderTest.anUndatedMessageIsDatedByItsArrivalOnlyWhileThePingsAreOnTime`. `ConnectionPartsTest.aMessageThatStalledBetweenTwoPingsIsNotDatedLate` shows the cost, and is expected to fail.

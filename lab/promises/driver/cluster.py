@@ -142,6 +142,7 @@ class Cluster:
     def keep_folder(self, n: int) -> None:
         """Copies the folder of a stopped server."""
         self.forget_folder(n)
+        os.makedirs(self.data(n), exist_ok=True)  # A wiped server may have stopped before it made one.
         shutil.copytree(self.data(n), self.data(n) + ".old")
 
     def forget_folder(self, n: int) -> None:
