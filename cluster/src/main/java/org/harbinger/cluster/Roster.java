@@ -86,6 +86,15 @@ public interface Roster {
     /** Ties this folder to a cluster. Completes once that is on the disk. */
     CompletableFuture<Void> belongTo(long clusterId);
 
+    /** As {@link #belongTo}, for a cluster that is yet to be created. It changes nothing if this folder has an id already. */
+    CompletableFuture<Void> propose(long clusterId);
+
+    /** Whether this folder's id has only been proposed, as far as any server knows that this one has heard. */
+    boolean isOnlyProposed();
+
+    /** Keeps what a recovery of the metadata rested on, where the cluster version lets it add no fork to the history. */
+    void noteUnnamedRecovery(Fork recovery);
+
     /** Takes the metadata's record of who holds these names, unless a later holder has been heard. */
     void learn(Collection<Holder> holders);
 

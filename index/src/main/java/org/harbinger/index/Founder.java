@@ -1,5 +1,6 @@
 package org.harbinger.index;
 
+import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,18 +68,18 @@ final class Founder {
                     if (metadata.topology().version() > 0) {
                         return Futures.done();
                     }
-                    long id = idOf(replies);
-                    if (roster.clusterId() != 0 && roster.clusterId() != id) {
-                        throw RetryDeadline.notYet(
-                                "this server has been called by a cluster, whose metadata it awaits");
-                    }
+                    // An earlier try may have had other folders. The first fork then tells the two tries apart.
+                    long id = roster.isOnlyProposed() && beginsWithFork() ? roster.clusterId() : idOf(replies);
+                    requireNoOtherThan(id);
                     if (roster.clusterId() == 0 && !roster.callers().isEmpty()) {
                         throw calledByAnother();
                     }
                     List<Entry> entries = firstEntries(id, founding, replies);
                     List<String> members = draft(entries).membersOf(Topology.METADATA_GROUP);
+                    replies.forEach(reply -> requireSameVoters(reply, members));
                     proposedId = id;
-                    return roster.belongTo(id)
+                    return roster.propose(id)
+                            .thenRun(() -> requireNoOtherThan(id))
                             .thenCompose(_ -> versions.use(versions.spoken().newest()))
                             // A founder answers only once it has saved that version.
                             .thenCompose(_ -> Futures.each(founders, this::consult))
@@ -91,6 +92,24 @@ final class Founder {
     /** Whether the cluster that this server is in was created by {@link #found}, in this process. */
     boolean hasFounded() {
         return proposedId != 0 && proposedId == metadata.topology().clusterId();
+    }
+
+    private void requireNoOtherThan(long id) {
+        if (roster.clusterId() != 0 && roster.clusterId() != id) {
+            throw RetryDeadline.notYet("this server has been called by a cluster, whose metadata it awaits");
+        }
+    }
+
+    private static void requireSameVoters(WatchReply founder, List<String> members) {
+        List<String> voters = founder.getMetadataVotersList();
+        if (!voters.isEmpty() && !Set.copyOf(voters).equals(Set.copyOf(members))) {
+            throw RetryDeadline.notYet("an earlier try began to create a cluster of " + String.join(", ", voters)
+                    + "; start the same servers again, or empty every data folder");
+        }
+    }
+
+    private boolean beginsWithFork() {
+        return founders.size() > 1 && versions.spoken().newest() >= ClusterVersion.SAFER_RULES.number();
     }
 
     /** A server with seeds may yet join the caller's cluster through one of them. */
@@ -120,8 +139,7 @@ final class Founder {
         ClusterEntry.Builder cluster = Entries.withSettings(ClusterEntry.getDefaultInstance(), founding.settings())
                 .setId(id)
                 .setOperatorTokenHash(founding.operatorTokenHash());
-        boolean hasFork = founders.size() > 1 && versions.spoken().newest() >= ClusterVersion.SAFER_RULES.number();
-        entries.add(Entries.of(hasFork ? Forks.withSecondVoter(cluster.build(), id) : cluster));
+        entries.add(Entries.of(beginsWithFork() ? Forks.withSecondVoter(cluster.build(), idOf(founders)) : cluster));
         founders.forEach(reply -> entries.add(Entries.of(Entries.server(reply.getServer()))));
         PlacementDraft layout = new PlacementDraft(draft(entries), Map.of(), _ -> true);
         layout.add(GroupEntry.newBuilder().setCreated(true));

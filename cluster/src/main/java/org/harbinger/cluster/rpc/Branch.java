@@ -1,5 +1,6 @@
 package org.harbinger.cluster.rpc;
 
+import org.harbinger.cluster.wire.Forcing;
 import java.util.Comparator;
 import java.util.List;
 import org.harbinger.cluster.wire.Fork;
@@ -19,10 +20,15 @@ record Branch(List<Fork> forks) {
     Fork leavingBehind(String server, long itsEpoch, boolean votesAlone) {
         return forks.reversed().stream()
                 .filter(fork -> fork.hasForcing()
-                        ? fork.getForcing().getLostServersList().contains(server)
+                        ? givesUp(fork.getForcing(), server)
                         : votesAlone && canContinue(itsEpoch))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** One of the {@link UnnamedRecoveries} gave the finalizing up, and with it every folder that has the new cluster version. */
+    private static boolean givesUp(Forcing recovery, String server) {
+        return recovery.hasEarlierEpoch() || recovery.getLostServersList().contains(server);
     }
 
     /** False if a folder at this epoch has been through a recovery that this history has not. */

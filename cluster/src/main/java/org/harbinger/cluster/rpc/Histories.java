@@ -34,6 +34,7 @@ final class Histories {
     private final Epochs epochs;
     private final Rivals rivals;
     private final Seeds seeds;
+    private final UnnamedRecoveries unnamed;
     /** The last fork with which each server was last heard. */
     private final Map<String, Long> lastForks = new ConcurrentHashMap<>();
 
@@ -43,12 +44,13 @@ final class Histories {
         this.epochs = epochs;
         this.rivals = rivals;
         this.seeds = seeds;
+        this.unnamed = new UnnamedRecoveries(identity);
     }
 
     Frame.Builder sign(Frame.Builder frame) {
         History own = identity.history();
         long last = lastOf(own.getForksList());
-        frame.setLastFork(last);
+        unnamed.sign(frame).setLastFork(last);
         return last == 0 || lastForks.getOrDefault(frame.getTo(), 0L) == last ? frame : frame.setHistory(own);
     }
 
@@ -61,12 +63,18 @@ final class Histories {
         }
     }
 
+    void noteUnnamedRecovery(Fork recovery) {
+        unnamed.add(List.of(recovery));
+    }
+
     /** Whether the frame is from exactly this server's history, as nearly all are. */
     boolean isOwn(Frame frame) {
         if (lastForks.getOrDefault(frame.getFrom(), 0L) != frame.getLastFork()) {
             lastForks.put(frame.getFrom(), frame.getLastFork());
         }
-        return frame.getLastFork() == lastOf(identity.history().getForksList());
+        boolean isOwn = frame.getLastFork() == lastOf(identity.history().getForksList());
+        unnamed.hear(frame, isOwn);
+        return isOwn;
     }
 
     /**
@@ -75,11 +83,13 @@ final class Histories {
      * @param holdsName false if the sender's name has passed to another process, so that it can lead this server nowhere
      */
     synchronized boolean admits(Frame frame, Notice notice, boolean holdsName, Knowledge knowledge) {
-        List<Fork> own = identity.history().getForksList();
-        List<Fork> theirs = historyOf(frame, own);
-        if (theirs == null || epochs.isSettingAside()) {
+        List<Fork> ownNamed = identity.history().getForksList();
+        List<Fork> theirsNamed = historyOf(frame, ownNamed);
+        if (theirsNamed == null || epochs.isSettingAside()) {
             return false;
         }
+        List<Fork> own = UnnamedRecoveries.nameBeside(theirsNamed, ownNamed, identity.unnamedRecoveries(), identity.epoch());
+        List<Fork> theirs = UnnamedRecoveries.nameBeside(ownNamed, theirsNamed, frame.getUnnamedRecoveriesList(), frame.getEpoch());
         int shared = sharedLength(own, theirs);
         Branch ownBranch = new Branch(own.subList(shared, own.size()));
         Branch theirBranch = new Branch(theirs.subList(shared, theirs.size()));
@@ -129,6 +139,7 @@ final class Histories {
                     self,
                     frame.getFrom());
         }
+        unnamed.add(frame.getUnnamedRecoveriesList());
         epochs.setAsideFor(missed.getEpoch(), frame.getHistory());
     }
 

@@ -1,5 +1,6 @@
 package org.harbinger.cluster.rpc;
 
+import org.harbinger.cluster.wire.Fork;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Collection;
@@ -126,6 +127,7 @@ public final class PeerAuthenticator implements Roster {
         return versions.sign(histories.sign(Frame.newBuilder()
                 .setCluster(mark.value())
                 .setClusterId(identity.cluster())
+                .setClusterIsProposed(identity.isClusterProposed())
                 .setEpoch(identity.epoch())
                 .setFrom(name)
                 .setFromAddress(self.address())
@@ -163,6 +165,9 @@ public final class PeerAuthenticator implements Roster {
         } else if (lacksMetadata()) {
             seeds.noteHistory(frame);
         }
+        if (identity.isClusterProposed() && theirs != 0 && theirs == identity.cluster() && !frame.getClusterIsProposed()) {
+            identity.setCluster(theirs);
+        }
         if (theirs == 0 || theirs == identity.cluster()) {
             return false;
         }
@@ -179,7 +184,7 @@ public final class PeerAuthenticator implements Roster {
 
     private synchronized void join(Frame frame) {
         if (identity.cluster() == 0 && seeds.allowJoining(frame)) {
-            identity.setCluster(frame.getClusterId());
+            var _ = frame.getClusterIsProposed() ? identity.proposeCluster(frame.getClusterId()) : identity.setCluster(frame.getClusterId());
         }
     }
 
@@ -346,6 +351,21 @@ public final class PeerAuthenticator implements Roster {
     @Override
     public synchronized CompletableFuture<Void> belongTo(long clusterId) {
         return identity.setCluster(clusterId);
+    }
+
+    @Override
+    public synchronized CompletableFuture<Void> propose(long clusterId) {
+        return identity.proposeCluster(clusterId);
+    }
+
+    @Override
+    public synchronized boolean isOnlyProposed() {
+        return identity.isClusterProposed();
+    }
+
+    @Override
+    public void noteUnnamedRecovery(Fork recovery) {
+        histories.noteUnnamedRecovery(recovery);
     }
 
     @Override

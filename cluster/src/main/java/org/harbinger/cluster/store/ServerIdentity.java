@@ -1,5 +1,7 @@
 package org.harbinger.cluster.store;
 
+import org.harbinger.cluster.wire.Fork;
+import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -49,6 +51,8 @@ public final class ServerIdentity {
     private volatile long epoch;
     private volatile long rejoinedEpoch;
     private volatile History history;
+    private volatile List<Fork> unnamedRecoveries;
+    private volatile boolean clusterIsProposed;
     private volatile boolean epochIsKnown;
     private volatile int savedVersion;
     private volatile int unsavedVersion = Versions.UNKNOWN;
@@ -74,6 +78,8 @@ public final class ServerIdentity {
         this.epoch = stored.getEpoch();
         this.rejoinedEpoch = stored.getRejoinedEpoch();
         this.history = stored.getHistory();
+        this.unnamedRecoveries = stored.getUnnamedRecoveriesList();
+        this.clusterIsProposed = stored.getClusterIsProposed();
         this.epochIsKnown = found != null;
         this.version = versionOf(found);
         this.savedVersion = version;
@@ -161,6 +167,11 @@ public final class ServerIdentity {
         return cluster;
     }
 
+    /** Whether a founder has chosen that id, and no server is known to have had metadata under it. */
+    public boolean isClusterProposed() {
+        return clusterIsProposed;
+    }
+
     /** The last recovery that this folder's contents are part of. */
     public long epoch() {
         return epoch;
@@ -179,6 +190,11 @@ public final class ServerIdentity {
     /** The history that this folder's contents are part of. */
     public History history() {
         return history;
+    }
+
+    /** The forced recoveries of the metadata that are in no {@link #history}, oldest first. */
+    public List<Fork> unnamedRecoveries() {
+        return unnamedRecoveries;
     }
 
     /** The cluster version that is on the disk. The folder holds nothing of a later one. */
@@ -238,11 +254,29 @@ public final class ServerIdentity {
     }
 
     public synchronized CompletableFuture<Void> setCluster(long id) {
-        if (id != cluster) {
+        if (id != cluster || clusterIsProposed) {
+            clusterIsProposed = false;
             cluster = id;
             change();
         }
         return saved;
+    }
+
+    /** Takes the id of a cluster that may never come to exist, unless this folder has an id already. */
+    public synchronized CompletableFuture<Void> proposeCluster(long id) {
+        if (cluster == 0) {
+            clusterIsProposed = true;
+            cluster = id;
+            change();
+        }
+        return saved;
+    }
+
+    public synchronized void setUnnamedRecoveries(List<Fork> known) {
+        if (!known.equals(unnamedRecoveries)) {
+            unnamedRecoveries = known;
+            change();
+        }
     }
 
     public synchronized void setHistory(History reached) {
@@ -330,6 +364,8 @@ public final class ServerIdentity {
                 .setClusterId(config.clusterId())
                 .setServer(config.server())
                 .setCluster(cluster)
+                .setClusterIsProposed(clusterIsProposed)
+                .addAllUnnamedRecoveries(unnamedRecoveries)
                 .setFolder(folder)
                 .setVersion(version)
                 .setEpoch(epoch)

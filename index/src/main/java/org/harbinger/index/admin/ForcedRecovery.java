@@ -268,12 +268,10 @@ final class ForcedRecovery {
         List<Holder> sources = found.last().holders(group).stream()
                 .map(name -> metadata.topology().requireServer(name).holder())
                 .toList();
-        ByteString history =
-                watch.historyWithRecovery(host.newRandom().nextLong(), lost, sources, arrival.isByCredentials());
         // The survivor's log may end in changes that no cache has seen.
         Change newestCopy = Change.newBuilder()
                 .setRecovered(metadata.topology().since(0))
-                .setOutset(outset.toBuilder().setHistory(history))
+                .setOutset(watch.withHistory(outset, host.newRandom().nextLong(), sources, arrival.isByCredentials()))
                 .build();
         List<String> answering = metadata.topology().serverNames().stream()
                 .filter(found.last()::answers)

@@ -62,6 +62,13 @@ public final class Forks {
         return before.addForks(fork).build().toByteString();
     }
 
+    /** The fork that an outset would have added, had its cluster version allowed that. */
+    static Fork unnamed(ByteString inOutset, Topology revived, long epoch) {
+        Fork.Builder fork = Futures.parse(History.parser(), complete(inOutset, revived, epoch)).getForksList().getLast().toBuilder();
+        fork.getForcingBuilder().setEarlierEpoch(revived.epoch());
+        return fork.build();
+    }
+
     /** Whether {@code own} is newer than what a recovery went on from, and shows that its token or its survivors no longer counted. */
     static boolean isVoid(Fork recovery, Topology own) {
         Forcing forcing = recovery.getForcing();

@@ -1,5 +1,7 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.cluster.Cluster;
+import org.harbinger.cluster.Roster;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -52,6 +54,7 @@ public final class MetadataCache {
     private final PacedWhileFailing<Topology> refreshes;
     private final Rpc rpc;
     private final Replicas replicas;
+    private final Roster roster;
     private final MetadataFile file;
     private final GroupReads<Delta> reads;
     private final List<Consumer<Delta>> listeners = new CopyOnWriteArrayList<>();
@@ -63,12 +66,13 @@ public final class MetadataCache {
 
     private CompletableFuture<Topology> lastSave = CompletableFuture.completedFuture(Topology.EMPTY);
 
-    public MetadataCache(Host host, Rpc rpc, Replicas replicas) throws IOException {
+    public MetadataCache(Host host, Cluster cluster) throws IOException {
         this.host = host;
         this.loop = host.loops().getFirst();
         this.refreshes = new PacedWhileFailing<>(loop, this::retryGapNanos, this::read);
-        this.rpc = rpc;
-        this.replicas = replicas;
+        this.rpc = cluster.rpc();
+        this.replicas = cluster.replicas();
+        this.roster = cluster.roster();
         this.file = new MetadataFile(host.disk());
         this.topology = file.load();
         this.reads =
@@ -108,7 +112,7 @@ public final class MetadataCache {
     public StateMachine newMachine() {
         return new MetadataMachine(
                 applied -> adopt(applied.since(topology.version())),
-                () -> ledSinceNanos = host.clock().monotonicNanos());
+                () -> ledSinceNanos = host.clock().monotonicNanos(), roster::noteUnnamedRecovery);
     }
 
     /** When this server last became the metadata leader. */

@@ -1,5 +1,6 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.cluster.wire.Fork;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,11 +24,13 @@ final class MetadataMachine implements StateMachine {
 
     private final Consumer<Topology> onChange;
     private final Runnable onLead;
+    private final Consumer<Fork> onUnnamedRecovery;
     private Topology topology = Topology.EMPTY;
 
-    MetadataMachine(Consumer<Topology> onChange, Runnable onLead) {
+    MetadataMachine(Consumer<Topology> onChange, Runnable onLead, Consumer<Fork> onUnnamedRecovery) {
         this.onChange = onChange;
         this.onLead = onLead;
+        this.onUnnamedRecovery = onUnnamedRecovery;
     }
 
     Topology topology() {
@@ -44,7 +47,12 @@ final class MetadataMachine implements StateMachine {
             Topology newest = topology.with(change.getRecovered());
             List<Entry> entries = new ArrayList<>(newest.since(0).getEntriesList());
             if (change.hasOutset()) {
-                entries.addAll(Recoveries.outsetOfMetadata(newest, change.getOutset()));
+                List<Entry> outset = Recoveries.outsetOfMetadata(newest, change.getOutset());
+                entries.addAll(outset);
+                ByteString unnamed = change.getOutset().getUnnamedHistory();
+                if (!unnamed.isEmpty()) {
+                    onUnnamedRecovery.accept(Forks.unnamed(unnamed, newest, outset.getFirst().getCluster().getEpoch()));
+                }
             }
             write(entries, newest.version() + RECOVERY_LEAP);
         } else if (applies) {

@@ -1,5 +1,6 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.index.metadata.wire.Outset;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,12 +156,12 @@ public final class MetadataWatch {
         return new OwnKnowledge(self.name(), metadata, this);
     }
 
-    /** This server's history, continued by a recovery of the metadata from {@code survivors}. Empty until the cluster keeps one. */
-    public ByteString historyWithRecovery(
-            long randomId, List<String> lost, List<Holder> survivors, boolean byCredentials) {
+    /** Adds this server's history to an outset, continued by a recovery of the metadata from {@code survivors}. */
+    public Outset.Builder withHistory(Outset outset, long randomId, List<Holder> survivors, boolean byCredentials) {
+        ByteString history = Forks.withRecovery(roster.history(), randomId, outset.getLostServersList(), survivors, byCredentials);
         return rpc.versions().has(ClusterVersion.SAFER_RULES)
-                ? Forks.withRecovery(roster.history(), randomId, lost, survivors, byCredentials)
-                : ByteString.EMPTY;
+                ? outset.toBuilder().setHistory(history)
+                : outset.toBuilder().setUnnamedHistory(history);
     }
 
     /** Whether this server's mark shows that it has seen no second voter since the recovery that its folder ends in. */

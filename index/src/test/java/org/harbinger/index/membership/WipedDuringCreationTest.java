@@ -1,5 +1,8 @@
 package org.harbinger.index.membership;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,9 +17,6 @@ class WipedDuringCreationTest {
     private final Site site = new Site(new Simulation(1));
 
     @Test
-    @ExpectedToFail(
-            value = "the others keep the id of a cluster that never was: journal/bugs/wiped-during-creation.md",
-            withExceptions = AssertionError.class)
     void shouldCreateTheClusterAtTheSecondRequest() {
         List.of("s1", "s2", "s3").forEach(site::add);
         site.boxes.forEach(box -> box.start(Site.seedsOf(site.boxes)));
@@ -35,5 +35,30 @@ class WipedDuringCreationTest {
         site.runSeconds(60);
 
         assertThat(site.boxes).allMatch(box -> box.node.topology().version() > 0);
+    }
+
+    static IntStream instants() {
+        return IntStream.range(0, 24);
+    }
+
+    @ParameterizedTest
+    @MethodSource("instants")
+    void shouldEndWithOneClusterWheneverAnyFounderIsWiped(int instant) {
+        List.of("s1", "s2", "s3").forEach(site::add);
+        site.boxes.forEach(box -> box.start(Site.seedsOf(site.boxes)));
+        site.runSeconds(2);
+        var _ = site.boxes.getFirst().node.createNewCluster(Founding.withDefaults("hash"));
+        site.sim.runFor(Duration.ofMillis(2L * instant * instant));
+        Site.Box wiped = site.boxes.get(instant % 3);
+        site.boxes.forEach(box -> box.machine.crash());
+        wiped.machine.disk().wipe();
+        site.boxes.forEach(box -> box.start(Site.seedsOf(site.boxes)));
+        site.runSeconds(10);
+
+        var _ = wiped.node.createNewCluster(Founding.withDefaults("hash"));
+        site.runSeconds(40);
+
+        assertThat(site.boxes).allMatch(box -> box.node.isCaughtUp());
+        assertThat(wiped.status().problems()).isEmpty();
     }
 }

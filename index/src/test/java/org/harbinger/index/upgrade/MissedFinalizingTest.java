@@ -1,5 +1,7 @@
 package org.harbinger.index.upgrade;
 
+import java.util.stream.Stream;
+import org.harbinger.cluster.Group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -38,7 +40,6 @@ class MissedFinalizingTest {
     }
 
     @Test
-    @ExpectedToFail("a recovery at version 8 does not say which token it had, so the lost servers keep their data")
     void shouldWriteTheLostServersOff() {
         finalizeUpgrade();
         others.forEach(box -> box.machine.pause());
@@ -77,6 +78,64 @@ class MissedFinalizingTest {
         site.runSeconds(10);
         assertThat(site.saved).hasSize(105);
         assertWhole(others);
+    }
+
+    @Test
+    void shouldWriteThemOffAfterTheSurvivorHasFinalizedTooAndBeenReplaced() {
+        finalizeUpgrade();
+        others.forEach(box -> box.machine.pause());
+        recover();
+        List<Box> added = Stream.of("s3", "s4", "s5").map(site::add).toList();
+        added.forEach(this::start);
+        site.runSeconds(60);
+        site.await(away.node.upgrade().finalizeUpgrade());
+        away.register(5);
+        site.runSeconds(10);
+        away.machine.losePower();
+        site.runSeconds(40);
+
+        others.forEach(box -> box.machine.resume());
+        site.runSeconds(60);
+
+        assertThat(site.saved).hasSize(105);
+        assertWhole(added);
+        assertWhole(others);
+    }
+
+    @Test
+    void shouldWinOverANewServerThatJoinedALostOneFirst() {
+        finalizeUpgrade();
+        others.forEach(box -> box.machine.losePower());
+        recover();
+        away.register(5);
+        site.runSeconds(5);
+        away.machine.pause();
+        start(others.getFirst());
+        Box added = site.add("s3");
+        start(added);
+
+        away.machine.resume();
+        site.runSeconds(60);
+
+        assertThat(site.saved).hasSize(105);
+        assertWhole(List.of(away, added, others.getFirst()));
+    }
+
+    @Test
+    void shouldServeOnBesideARecoveryWithAReplacedToken() {
+        site.await(others.getFirst().node.admin().setOperatorTokenHash("real"));
+        finalizeUpgrade();
+        others.getFirst().register(5);
+        site.runSeconds(5);
+        site.sim.network().isolate(away.machine);
+        recover();
+
+        site.sim.network().heal();
+        site.runSeconds(30);
+
+        assertThat(site.saved).hasSize(105);
+        assertWhole(others);
+        assertThat(away.node.groups()).noneMatch(Group::isLeading);
     }
 
     private void recover() {
