@@ -86,7 +86,7 @@ class LongestLogOnBadDiskTest {
     }
 
     @Test
-    void twoOfThreeWaitIfOnlyItsSnapshotHasWhatTheyLack() {
+    void twoOfThreeCopyItsSnapshotIfOnlyThatHasWhatTheyLack() {
         RegisterCluster cluster = new RegisterCluster(3);
         cluster.create(GROUP, "a", "b", "c");
         SimDisk.Image old = cluster.machine("b").disk().copy();
@@ -100,9 +100,40 @@ class LongestLogOnBadDiskTest {
         cluster.machine("a").disk().setFull(true);
         cluster.names.forEach(cluster::boot);
 
-        cluster.assertStuck(GROUP);
+        assertThat(cluster.read("b", GROUP)).isEqualTo(100);
+        assertThat(cluster.read("c", GROUP)).isEqualTo(100);
 
         cluster.machine("a").disk().setFull(false);
         assertThat(cluster.read("b", GROUP)).isEqualTo(100);
+    }
+
+    @Test
+    void itsEntriesReplaceOthersFarPastWhatIsKnownToBeCommitted() {
+        RegisterCluster cluster = new RegisterCluster(1, 3, 32 << 20);
+        cluster.create(GROUP, "c", "a", "b");
+        for (int value = 0; value < 20; value++) {
+            cluster.await(cluster.replica("c", GROUP).propose(Register.write(value, 500_000)));
+        }
+        List.of("a", "b").forEach(name -> cluster.link("c", name, false));
+        var _ = cluster.replica("c", GROUP).propose(Register.write(6, 0));
+        cluster.write("a", GROUP, 77);
+        SimDisk.Image old = cluster.machine("c").disk().copy();
+        List.of("a", "b").forEach(name -> cluster.link("c", name, true));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.await(cluster.on("a").moveLeader(GROUP, cluster.names, "b", RegisterCluster.PATIENCE));
+        cluster.write("b", GROUP, 78);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        List.of("a", "c").forEach(name -> cluster.link("b", name, false));
+        var _ = cluster.replica("b", GROUP).propose(Register.write(5, 0));
+        cluster.write("a", GROUP, 88);
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        cluster.crash("a", "b", "c");
+        List.of("a", "c").forEach(name -> cluster.link("b", name, true));
+        cluster.machine("c").disk().restore(old);
+        cluster.machine("a").disk().setFull(true);
+
+        cluster.names.forEach(cluster::boot);
+
+        assertThat(cluster.read("c", GROUP)).isEqualTo(88);
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.cluster;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -31,6 +32,12 @@ class OutrunVoterTest {
     @Test
     void theDrainEndsIfTheSlowVoterFallsBehind() {
         assertDrainsBesideWritesOf(20_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the three that stay must all know of the change: journal/bugs/outrun-voter.md", withExceptions = AssertionError.class)
+    void theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll() {
+        assertDrainsBesideWritesOf(150_000);
     }
 
     private void assertDrainsBesideWritesOf(int bytes) {

@@ -1,5 +1,6 @@
 package org.harbinger.cluster.replica;
 
+import org.harbinger.cluster.wire.SnapshotInfo;
 import java.util.List;
 import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Append;
@@ -14,26 +15,39 @@ import org.harbinger.cluster.wire.Position;
  *
  * <p>A voter takes them only if its log becomes a prefix of the other's, and more complete than it was. So it is still a prefix
  * of what the leader of its last term had, and lacks nothing that was committed with its help: those are what Raft's elections
- * rest on. Nothing is acknowledged or committed here. See journal/one-bad-disk.md.
+ * rest on. It takes a snapshot only if its log does not reach that, or differs from it: the snapshot then has all of the log that was
+ * committed. Nothing is acknowledged or committed here. See journal/one-bad-disk.md.
  */
 final class StrandedEntries {
     /** For one message. It is large because the voter starts its replica again after each. */
     private static final int MAX_BYTES = 4 << 20;
 
-    private StrandedEntries() {}
+    private final Replica replica;
 
-    static void ask(Replica replica, Seat holder) {
-        if (needsThem(replica)) {
+    /** Entries that have come, and would not yet make this log more complete. At most the tail of the holder's log. */
+    private Append gathered = Append.getDefaultInstance();
+
+    private boolean fetching;
+
+    StrandedEntries(Replica replica) {
+        this.replica = replica;
+    }
+
+    void ask(Seat holder) {
+        if (needsThem()) {
             AskEntries.Builder ask = AskEntries.newBuilder()
-                    .setLast(replica.core.last())
+                    .setLast(gathered.getEntriesCount() == 0 ? replica.core.last() : end(gathered))
                     .setCommitIndex(replica.core.state.commitIndex());
             replica.send(holder, replica.envelope().setAskEntries(ask));
         }
     }
 
-    static void onAsk(Replica replica, Seat asker, AskEntries ask) {
+    void onAsk(Seat asker, AskEntries ask) {
         Checkpoint log = replica.store.contents();
         long after = holds(log, ask.getLast()) ? ask.getLast().getIndex() : Math.max(ask.getCommitIndex(), base(log));
+        if (!holds(log, ask.getLast()) && ask.getCommitIndex() < base(log)) {
+            replica.send(asker, replica.envelope().setStrandedSnapshot(replica.store.snapshot()));
+        }
         if (after > ask.getLast().getIndex() || after >= replica.store.lastIndex()) {
             return;
         }
@@ -46,26 +60,68 @@ final class StrandedEntries {
         replica.send(asker, replica.envelope().setEntries(run));
     }
 
-    static void onEntries(Replica replica, Append run) {
+    void onEntries(Append received) {
+        boolean continues = gathered.getEntriesCount() > 0 && end(gathered).equals(start(received));
+        Append run = continues ? gathered.toBuilder().addAllEntries(received.getEntriesList()).build() : received;
+        gathered = Append.getDefaultInstance();
         Checkpoint log = replica.store.contents();
-        if (!needsThem(replica) || !holds(log, RaftModels.position(run.getPreviousTerm(), run.getPreviousIndex()))) {
+        if (!needsThem() || run.getPreviousIndex() < replica.core.state.commitIndex() || !holds(log, start(run))) {
             return;
         }
-        List<Entry> shared = log.getEntriesList().subList(0, (int) (run.getPreviousIndex() - base(log)));
-        Checkpoint longer = log.toBuilder()
-                .clearEntries()
-                .addAllEntries(shared)
-                .addAllEntries(run.getEntriesList())
-                .build();
-        Position last = Checkpoints.last(longer);
-        if (RaftModels.COMPLETENESS.compare(last, replica.core.last()) > 0
-                && last.getTerm() <= replica.core.state.term()) {
-            replica.lane.restart(replica, longer, replica.gate.bar());
+        if (RaftModels.COMPLETENESS.compare(end(run), replica.core.last()) <= 0) {
+            gathered = run;
+        } else if (end(run).getTerm() <= replica.core.state.term()) {
+            List<Entry> shared = log.getEntriesList().subList(0, (int) (run.getPreviousIndex() - base(log)));
+            restartFrom(log.toBuilder().clearEntries().addAllEntries(shared).addAllEntries(run.getEntriesList()));
         }
     }
 
+    void onSnapshot(Seat holder, SnapshotInfo offered) {
+        if (fetching || !needs(offered)) {
+            return;
+        }
+        fetching = true;
+        SnapshotInfo copy = offered.toBuilder().setFile(replica.server.files().newName(replica.id())).build();
+        replica.server.copier().fetch(holder.server(), offered.getFile(), copy).thenAcceptAsync(outcome -> {
+            fetching = false;
+            if (outcome == SnapshotCopier.Outcome.COPIED) {
+                install(copy);
+            }
+        }, replica.loop());
+    }
+
+    private void install(SnapshotInfo copy) {
+        if (replica.isClosed() || !needs(copy)) {
+            replica.server.files().delete(copy.getFile());
+            return;
+        }
+        Checkpoint.Builder contents = replica.store.contents().toBuilder().clearEntries();
+        contents.getStateBuilder().setSnapshot(copy);
+        restartFrom(contents);
+    }
+
+    private void restartFrom(Checkpoint.Builder contents) {
+        replica.lane.restart(replica, contents.build(), replica.gate.bar());
+    }
+
+    private boolean needs(SnapshotInfo snapshot) {
+        Position position = RaftModels.position(snapshot.getTerm(), snapshot.getIndex());
+        return needsThem()
+                && position.getTerm() <= replica.core.state.term()
+                && position.getIndex() > replica.core.state.commitIndex()
+                && !holds(replica.store.contents(), position);
+    }
+
+    private static Position start(Append run) {
+        return RaftModels.position(run.getPreviousTerm(), run.getPreviousIndex());
+    }
+
+    private static Position end(Append run) {
+        return RaftModels.position(run.getEntriesList().getLast().getTerm(), run.getPreviousIndex() + run.getEntriesCount());
+    }
+
     /** A learner's log must never set a bar, and a group that can elect a leader without this gets the time to. */
-    private static boolean needsThem(Replica replica) {
+    private boolean needsThem() {
         return !replica.gate.isOpen()
                 && replica.gate.hasLongLackedLeader()
                 && replica.isVoter()

@@ -136,7 +136,7 @@ public final class PeerAuthenticator implements Roster {
                 .setTo(to)
                 .setToWrittenOff(epochs.writtenOffAt(to))
                 .setVotesAlone(known == null || known.votesAlone())
-                .setLacksMetadata(lacksMetadata())
+                .setLacksMetadata(lacksMetadata() || epochs.isSettingAside())
                 .setTakesNoNewcomers(!takesNewcomers())));
     }
 

@@ -161,6 +161,7 @@ final class ForcedRecovery {
 
     /** An earlier run that was interrupted is finished too. */
     private CompletableFuture<List<String>> resume(Diagnosis found) {
+        requireCaller(metadata.topology());
         return new Resumption(host, metadata, watch, surveys)
                 .run(found)
                 .thenCompose(lines ->

@@ -1,5 +1,7 @@
 package org.harbinger.index.metadata;
 
+import org.harbinger.cluster.store.WrittenOffFiles;
+import org.harbinger.runtime.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -21,7 +23,7 @@ final class MarkedGeneration {
     private static final long RETRY_NANOS = Duration.ofMillis(200).toNanos();
     private static final long UNWRITABLE_RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private final Executor fileWork;
+    private final Host host;
     private final MetadataCache metadata;
     private final GenerationMark mark;
     private volatile @Nullable ClusterGeneration marked;
@@ -31,8 +33,8 @@ final class MarkedGeneration {
     private boolean following;
     private boolean complained;
 
-    MarkedGeneration(Executor fileWork, MetadataCache metadata, GenerationMark mark) {
-        this.fileWork = fileWork;
+    MarkedGeneration(Host host, MetadataCache metadata, GenerationMark mark) {
+        this.host = host;
         this.metadata = metadata;
         this.mark = mark;
         this.marked = mark.read();
@@ -66,7 +68,7 @@ final class MarkedGeneration {
         following = true;
         metadata.refresh()
                 .thenComposeAsync(due -> saveInFolder(of(due)), metadata.loop())
-                .thenAcceptAsync(this::write, fileWork)
+                .thenCompose(this::writeUnlessRescuing)
                 .whenCompleteAsync((_, failure) -> followAgain(failure), metadata.loop());
     }
 
@@ -83,13 +85,22 @@ final class MarkedGeneration {
         return saved.thenApply(_ -> due);
     }
 
+    /** A folder of written-off files may be run with the credentials of the real server, whose mark it must leave alone. */
+    private CompletableFuture<Void> writeUnlessRescuing(ClusterGeneration reached) {
+        return WrittenOffFiles.areBeingRead(host).thenAcceptAsync(isRescue -> {
+            if (!isRescue) {
+                write(reached);
+            }
+            marked = reached;
+        }, host.fileWork());
+    }
+
     private void write(ClusterGeneration reached) {
         try {
             mark.write(reached);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
-        marked = reached;
     }
 
     private void followAgain(@Nullable Throwable failure) {

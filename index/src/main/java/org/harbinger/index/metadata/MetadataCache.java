@@ -64,6 +64,9 @@ public final class MetadataCache {
     /** Whether a save is planned or under way; owned by the loop. */
     private boolean saving;
 
+    /** So that a full disk is reported once; owned by the loop. */
+    private boolean lastSaveFailed;
+
     private CompletableFuture<Topology> lastSave = CompletableFuture.completedFuture(Topology.EMPTY);
 
     public MetadataCache(Host host, Cluster cluster) throws IOException {
@@ -295,11 +298,13 @@ public final class MetadataCache {
                 .whenCompleteAsync(
                         (saved, failure) -> {
                             saving = false;
-                            if (failure != null) {
+                            if (failure != null && !lastSaveFailed) {
                                 LOG.warn(
                                         "Cannot save the metadata: {}",
                                         Futures.cause(failure).toString());
-                            } else if (saved.version() < topology.version()) {
+                            }
+                            lastSaveFailed = failure != null;
+                            if (failure != null || saved.version() < topology.version()) {
                                 saveSoon();
                             }
                         },

@@ -76,7 +76,7 @@ public final class MetadataWatch {
 
     public MetadataWatch(
             Host host, MetadataCache metadata, Cluster cluster, Server self, @Nullable GenerationMark mark) {
-        this.marked = mark == null ? null : new MarkedGeneration(host.fileWork(), metadata, mark);
+        this.marked = mark == null ? null : new MarkedGeneration(host, metadata, mark);
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.metadata = metadata;

@@ -1,5 +1,8 @@
 package org.harbinger.index.placement;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -31,6 +34,29 @@ class SlowDiskLeadersTest {
                             .isEqualTo(firstLeaders.computeIfAbsent(group.id(), _ -> group.leader())));
         }
         assertThat(firstLeaders).hasSameSizeAs(cluster.status().groups());
+    }
+
+    @Test
+    void shouldKeepEachLeaderWhileTheDeadServerIsDropped() {
+        cluster.register(10);
+        cluster.runSeconds(120);
+        cluster.settle();
+        cluster.machine(cluster.running().get(1)).disk().slow(Duration.ofSeconds(2));
+        cluster.machine(cluster.running().getLast()).crash();
+        cluster.runSeconds(1);
+
+        Set<Long> led = new HashSet<>();
+        for (int second = 0; second < 90; second++) {
+            cluster.runSeconds(1);
+            List<Long> ledNow = cluster.status().groups().stream()
+                    .filter(group -> !group.leader().isEmpty())
+                    .map(group -> group.id())
+                    .toList();
+            assertThat(led).as("second " + second).isSubsetOf(ledNow);
+            led.addAll(ledNow);
+        }
+
+        assertThat(led).hasSameSizeAs(cluster.status().groups());
     }
 
     @Test

@@ -1,5 +1,8 @@
 package org.harbinger.index.recovery;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.TestCluster;
@@ -25,5 +28,21 @@ class LongPauseTest {
 
         assertThat(cluster.completeIds(paused)).isPresent();
         cluster.assertHolds(cluster.register(21));
+    }
+
+    @Test
+    @ExpectedToFail("the two cannot tell that no recovery went on from the third")
+    void shouldGoOnWhenBothOthersWerePaused() {
+        cluster.register(20);
+        cluster.settle();
+        List<String> paused = List.of("s0", "s1");
+        paused.forEach(server -> cluster.machine(server).pause());
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(60);
+
+        paused.forEach(server -> cluster.machine(server).resume());
+        cluster.runSeconds(30);
+
+        assertThat(cluster.completeIds("s0")).isPresent();
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.index.recovery;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.MetadataWaits.startAfter;
 
@@ -125,6 +126,38 @@ class RivalHistoriesTest {
         assertThat(cluster.completeIds("s0")).isEmpty();
         startAfter(cluster, others, 0);
         assertHeals();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a gateway cannot tell a void recovery from a valid one", withExceptions = AssertionError.class)
+    void shouldHaveAGenerationThatGatewaysTakeOnceARivalIsGone() {
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
+        recoverBehindItsBack(List.of("s2"), List.of("s0", "s1"), false);
+        long ofRival = cluster.node("s2").topology().generation().number();
+
+        empty(List.of("s2"));
+        cluster.runSeconds(60);
+
+        assertThat(cluster.node("s0").topology().generation().number()).isGreaterThanOrEqualTo(ofRival);
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing that it can hear shows the recovery to be void", withExceptions = AssertionError.class)
+    void shouldKeepAnEmptyServerFromARivalThatIsItsOnlyRunningSeed() {
+        cluster.settle();
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(15);
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        startAfter(cluster, List.of("s2"), 0);
+        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1"), "rival", true));
+
+        startAfter(cluster, List.of("s3"), 0);
+
+        assertThat(cluster.node("s3").topology().operatorTokenHash()).isNotEqualTo("rival");
     }
 
     private void recoverBehindItsBack(List<String> rivals, List<String> named, boolean reboots) {

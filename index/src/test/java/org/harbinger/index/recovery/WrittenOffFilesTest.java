@@ -1,5 +1,6 @@
 package org.harbinger.index.recovery;
 
+import org.harbinger.api.ClusterGeneration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -49,6 +50,7 @@ class WrittenOffFilesTest {
         cluster.start(reader);
         cluster.runSeconds(30);
         stopAll();
+        ClusterGeneration realMark = cluster.marks.get(reader);
         Disk disk = cluster.machine(reader).boot().disk();
         for (String file : disk.list()) {
             if (!file.startsWith(prefix)) {
@@ -65,6 +67,7 @@ class WrittenOffFilesTest {
         cluster.await(cluster.admin().markRestore(false));
 
         assertThat(cluster.listAll()).extracting(Registered::sensor).containsAll(ofShard);
+        assertThat(cluster.marks).containsEntry(reader, realMark);
     }
 
     /** Nobody would wait for such a survivor after a power cut. */

@@ -21,7 +21,7 @@ class MissedFinalizingTest {
     private static final int BEFORE = ClusterVersion.SAFER_RULES.number() - 1;
 
     private final Site site = new Site(1, 3, new VersionRange(BEFORE, BEFORE));
-    private final List<Box> others = site.boxes.subList(0, 2);
+    private final List<Box> others = List.copyOf(site.boxes.subList(0, 2));
     private final Box away = site.boxes.getLast();
 
     @BeforeEach

@@ -1,0 +1,31 @@
+package org.harbinger.index.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.TokenHolder;
+import org.junit.jupiter.api.Test;
+
+class ResumptionTokenTest {
+    private final TestCluster cluster = new TestCluster(1, 5);
+
+    @Test
+    void shouldNotEndTheWaitAfterAPowerCutForAReplacedToken() {
+        cluster.settle();
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
+        cluster.runSeconds(5);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.runSeconds(60);
+        List.of("s0", "s1", "s2", "s3").forEach(cluster::start);
+        cluster.runSeconds(10);
+
+        assertThat(cluster.refusal(recoverAs(TokenHolder.FIRST))).hasMessageContaining("token");
+        assertThat(cluster.await(recoverAs(new TokenHolder("real"))).getFirst()).contains("Nothing was forced");
+    }
+
+    private CompletableFuture<List<String>> recoverAs(TokenHolder caller) {
+        return caller.at(cluster.node("s0"), node -> node.admin().forceRecovery(List.of()));
+    }
+}
