@@ -44,6 +44,6 @@ Three real servers ran as an unprivileged user, with read-only credentials. No a
 | A founder without seeds is wiped while its cluster runs, and is told to create | A 409, and it joins its cluster |
 | The server or a seed is killed **and wiped** about half a second into the request | No cluster. All three refuse further requests, since they have taken the id of a cluster whose map was never written. |
 
-The last row loses nothing, but takes emptying every folder, which the manual now says. It was not changed: a server that has an id and no map may also have just been called by a real cluster, and must not create a second.
+The last row [has since been fixed](bugs/wiped-during-creation.md).
 
 `CreationTest` is as strict as before, except for the case under "What was given up", which no test holds now.

@@ -64,7 +64,6 @@ None of the new messages needs a cluster version. A server of 0.3.0 ignores them
 ## Cost and limits
 
 - Two more threads, and one more for each core, started when needed. A change of members beside a slow disk takes several of its fsyncs.
-- A group of three still waits for a full disk if only its snapshot has what both others lack.
 - A split vote costs one more round trip, for the pre-vote. Leaders stay unbalanced beside a slow disk.
 - A voter that takes in less than its groups write ([8 MB for each block](bugs/outrun-voter.md) of its log) still holds up a change of members until the load eases.
 - `status` does not name a disk that is only slow.

@@ -8,6 +8,9 @@
 
 **Fix.** A voter that is short of its bar copies the entries from the full server, passes its gate and is elected. [One bad disk](../one-bad-disk.md#copying-entries-without-a-leader) says why that is safe.
 
-**What remains.** No snapshot is copied. If both others are behind the full server's snapshot, which takes an old or lost disk as well, the group still waits for room. Nothing is lost.
+It also copies that server's snapshot, if its own log ends before it or differs from it. A snapshot is committed, so it then has all of that log that was.
+Entries are gathered over several messages until they make the log more complete, and none is taken from before the commit index.
+
+**Cost.** One new message, which 0.3.0 ignores.
 
 **Tests.** `FullDiskAmongThreeTest.aLeaderIsElectedIfThatDiskIsFull`, and the three-server cases of `LongestLogOnBadDiskTest`.

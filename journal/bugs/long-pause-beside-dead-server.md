@@ -9,3 +9,5 @@
 **Fix.** A notice says whether its sender is a seat that ran all along. Such a seat would have answered a recovery, so its word ends the doubt, as it already did after a stop. A woken server that reaches nobody for 5 s still counts as restarted.
 
 **Test.** `LongPauseTest`
+
+**What remains.** If both others were paused, a recovery may have gone on from the third meanwhile. The two hear the same silence whether it is dead, or recovered and cut off, so they must wait in both cases. `shouldGoOnWhenBothOthersWerePaused` is expected to fail.

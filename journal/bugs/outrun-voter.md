@@ -11,3 +11,4 @@
 **What remains.** A disk that cannot take its groups' bytes even in such blocks still holds up a change until the load eases. With fsyncs of 1.5 s, that is about 2.7 MB a second.
 
 **Test.** `OutrunVoterTest.theDrainEndsIfTheSlowVoterFallsBehind`.
+`theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll` is expected to fail. Slowing the writes to that disk's rate would end it, and has not been tried.

@@ -1,4 +1,4 @@
-# When a server dies while another's disk is slow, groups go without a leader for half a minute or more (open in part)
+# When a server died while another's disk was slow, groups went without a leader for half a minute or more
 
 **Found** by an independent check, on real processes. The same check once saw no leader for 90 s after a power cut in a drain beside a slow disk.
 
@@ -8,13 +8,15 @@
 
 1. A candidate gave up its term after at most 6.4 s, and a voter asked for a new term as soon as it had voted. A ballot that waits for up to four fsyncs then came too late.
 2. Where all disks were slow, every voter stood before it had heard of another's candidacy.
-3. On real processes, groups lose their leaders again 17 s after the death. This has not been traced.
+3. On real processes, groups lose their leaders again 17 s after the death.
 
 **Fix.** Only a pre-vote ends an election, and a replica takes no part in one until its vote is durable. A slow candidate announces itself. The controller moves no lead whose election would wait for a slow disk.
 [One bad disk](../one-bad-disk.md#elections-beside-a-slow-disk) has the options and numbers.
 
-**What remains.** The second wave. In two runs of the script, every group had a leader after 12 to 13 s, and `status` showed up to ten without one from 17 s to 36 or 37 s. The script allows 40 s.
-We guessed that the controller moved leads for balance, and then that it counted on the dead server's vote. Neither change ended the wave, and `SlowDiskLeadersTest` passes without them.
-The handovers in `LeadershipTransfer` and `MembershipChanges` have not been looked into.
+**The second wave.** We guessed that the controller moved leads for balance, and then that it counted on the dead server's vote. Both guesses were wrong. A trace of real processes showed no handover: the quick server stepped down by itself.
+Once the dead server has been dropped, a follower stores that the change is settled. Its answers to empty heartbeats wait for that fsync. The leader sent pulses only while entries were under way, so it took its only follower for silent.
+It now sends a pulse to any follower that has been silent for two ticks.
 
-**Tests.** `SlowVoteTest` and `lab/bugs/replication/slow_disk_beside_dead_server.py`.
+**Cost.** One more small message each tick to a silent member, until that is dropped.
+
+**Tests.** `SlowVoteTest`, `SlowDiskLeadersTest.shouldKeepEachLeaderWhileTheDeadServerIsDropped` and `lab/bugs/replication/slow_disk_beside_dead_server.py`.

@@ -1,4 +1,4 @@
-# A server that is wiped during `create` blocks every later try (open)
+# A server that was wiped during `create` blocked every later try
 
 **Found** on real processes, while checking [the creation of a cluster](../creating-a-cluster.md).
 
@@ -6,7 +6,9 @@
 
 **Cause.** The cluster's id follows from the founders' folders, and each saves it before the metadata exists. The new folder gives another id. A server with an id and no metadata must not create, since a real cluster may just have called it.
 
-**Not fixed.** It was reproduced in the simulation, and no fix was built. Going on with the id that the others have is unsafe: the wiped seeds of a real cluster are in the same state, and would make a second cluster under its id.
-A fix needs each frame to say whether its sender has metadata, and a way for a running server to give an id up.
+**Fix.** Simply going on with the others' id is unsafe, since the wiped seeds of a real cluster have an id and no metadata too. So the `server` file and each frame say whether the id is only *proposed*. That ends for good once a server has metadata, or hears from one for which it has ended.
+A founder may go on with a proposed id. The first fork still follows from the present folders, so a cluster that the earlier try did create would be a rival, and would discard nothing.
 
-**Test.** `WipedDuringCreationTest` is expected to fail.
+**Cost.** One stored flag. A try with other voters is refused once the earlier one has made a replica.
+
+**Test.** `WipedDuringCreationTest`. Its new case first expected no operator even where all servers crashed after the cluster existed. That is [another wait](power-cut-needs-operator.md), so those cases now give `servers recover`, and each instant is also run with only the wiped server crashing.

@@ -1,6 +1,5 @@
 package org.harbinger.cluster;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of four takes ten writes a second while its voter d is drained. Each fsync of b takes up to 8 s. */
 @Tag("fast")
@@ -35,7 +35,9 @@ class OutrunVoterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the three that stay must all know of the change: journal/bugs/outrun-voter.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "the three that stay must all know of the change: journal/bugs/outrun-voter.md",
+            withExceptions = AssertionError.class)
     void theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll() {
         assertDrainsBesideWritesOf(150_000);
     }

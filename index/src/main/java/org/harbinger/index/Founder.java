@@ -1,10 +1,10 @@
 package org.harbinger.index;
 
-import java.util.Set;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.ClusterVersion;

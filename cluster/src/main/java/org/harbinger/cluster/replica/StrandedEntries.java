@@ -1,6 +1,5 @@
 package org.harbinger.cluster.replica;
 
-import org.harbinger.cluster.wire.SnapshotInfo;
 import java.util.List;
 import org.harbinger.cluster.store.Checkpoints;
 import org.harbinger.cluster.wire.Append;
@@ -8,6 +7,7 @@ import org.harbinger.cluster.wire.AskEntries;
 import org.harbinger.cluster.wire.Checkpoint;
 import org.harbinger.cluster.wire.Entry;
 import org.harbinger.cluster.wire.Position;
+import org.harbinger.cluster.wire.SnapshotInfo;
 
 /**
  * Copies entries from a member that has the most complete log, and cannot lead because it cannot store. The others cannot pass
@@ -62,7 +62,9 @@ final class StrandedEntries {
 
     void onEntries(Append received) {
         boolean continues = gathered.getEntriesCount() > 0 && end(gathered).equals(start(received));
-        Append run = continues ? gathered.toBuilder().addAllEntries(received.getEntriesList()).build() : received;
+        Append run = continues
+                ? gathered.toBuilder().addAllEntries(received.getEntriesList()).build()
+                : received;
         gathered = Append.getDefaultInstance();
         Checkpoint log = replica.store.contents();
         if (!needsThem() || run.getPreviousIndex() < replica.core.state.commitIndex() || !holds(log, start(run))) {
@@ -81,13 +83,20 @@ final class StrandedEntries {
             return;
         }
         fetching = true;
-        SnapshotInfo copy = offered.toBuilder().setFile(replica.server.files().newName(replica.id())).build();
-        replica.server.copier().fetch(holder.server(), offered.getFile(), copy).thenAcceptAsync(outcome -> {
-            fetching = false;
-            if (outcome == SnapshotCopier.Outcome.COPIED) {
-                install(copy);
-            }
-        }, replica.loop());
+        SnapshotInfo copy = offered.toBuilder()
+                .setFile(replica.server.files().newName(replica.id()))
+                .build();
+        replica.server
+                .copier()
+                .fetch(holder.server(), offered.getFile(), copy)
+                .thenAcceptAsync(
+                        outcome -> {
+                            fetching = false;
+                            if (outcome == SnapshotCopier.Outcome.COPIED) {
+                                install(copy);
+                            }
+                        },
+                        replica.loop());
     }
 
     private void install(SnapshotInfo copy) {
@@ -117,7 +126,8 @@ final class StrandedEntries {
     }
 
     private static Position end(Append run) {
-        return RaftModels.position(run.getEntriesList().getLast().getTerm(), run.getPreviousIndex() + run.getEntriesCount());
+        return RaftModels.position(
+                run.getEntriesList().getLast().getTerm(), run.getPreviousIndex() + run.getEntriesCount());
     }
 
     /** A learner's log must never set a bar, and a group that can elect a leader without this gets the time to. */

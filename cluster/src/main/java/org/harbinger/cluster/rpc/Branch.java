@@ -1,8 +1,8 @@
 package org.harbinger.cluster.rpc;
 
-import org.harbinger.cluster.wire.Forcing;
 import java.util.Comparator;
 import java.util.List;
+import org.harbinger.cluster.wire.Forcing;
 import org.harbinger.cluster.wire.Fork;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +19,8 @@ record Branch(List<Fork> forks) {
     @Nullable
     Fork leavingBehind(String server, long itsEpoch, boolean votesAlone) {
         return forks.reversed().stream()
-                .filter(fork -> fork.hasForcing()
-                        ? givesUp(fork.getForcing(), server)
-                        : votesAlone && canContinue(itsEpoch))
+                .filter(fork ->
+                        fork.hasForcing() ? givesUp(fork.getForcing(), server) : votesAlone && canContinue(itsEpoch))
                 .findFirst()
                 .orElse(null);
     }

@@ -88,8 +88,10 @@ final class Histories {
         if (theirsNamed == null || epochs.isSettingAside()) {
             return false;
         }
-        List<Fork> own = UnnamedRecoveries.nameBeside(theirsNamed, ownNamed, identity.unnamedRecoveries(), identity.epoch());
-        List<Fork> theirs = UnnamedRecoveries.nameBeside(ownNamed, theirsNamed, frame.getUnnamedRecoveriesList(), frame.getEpoch());
+        List<Fork> own =
+                UnnamedRecoveries.nameBeside(theirsNamed, ownNamed, identity.unnamedRecoveries(), identity.epoch());
+        List<Fork> theirs =
+                UnnamedRecoveries.nameBeside(ownNamed, theirsNamed, frame.getUnnamedRecoveriesList(), frame.getEpoch());
         int shared = sharedLength(own, theirs);
         Branch ownBranch = new Branch(own.subList(shared, own.size()));
         Branch theirBranch = new Branch(theirs.subList(shared, theirs.size()));

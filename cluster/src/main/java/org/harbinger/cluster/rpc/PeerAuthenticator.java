@@ -1,6 +1,5 @@
 package org.harbinger.cluster.rpc;
 
-import org.harbinger.cluster.wire.Fork;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,6 +18,7 @@ import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Versions;
 import org.harbinger.cluster.store.ServerIdentity;
+import org.harbinger.cluster.wire.Fork;
 import org.harbinger.cluster.wire.Frame;
 import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.Notice;
@@ -165,7 +165,10 @@ public final class PeerAuthenticator implements Roster {
         } else if (lacksMetadata()) {
             seeds.noteHistory(frame);
         }
-        if (identity.isClusterProposed() && theirs != 0 && theirs == identity.cluster() && !frame.getClusterIsProposed()) {
+        if (identity.isClusterProposed()
+                && theirs != 0
+                && theirs == identity.cluster()
+                && !frame.getClusterIsProposed()) {
             identity.setCluster(theirs);
         }
         if (theirs == 0 || theirs == identity.cluster()) {
@@ -184,7 +187,9 @@ public final class PeerAuthenticator implements Roster {
 
     private synchronized void join(Frame frame) {
         if (identity.cluster() == 0 && seeds.allowJoining(frame)) {
-            var _ = frame.getClusterIsProposed() ? identity.proposeCluster(frame.getClusterId()) : identity.setCluster(frame.getClusterId());
+            var _ = frame.getClusterIsProposed()
+                    ? identity.proposeCluster(frame.getClusterId())
+                    : identity.setCluster(frame.getClusterId());
         }
     }
 

@@ -66,10 +66,11 @@ final class UnnamedRecoveries {
         }
         Fork finalizing = other.getFirst();
         return recoveries.stream()
-                .filter(recovery ->
-                        recovery.getForcing().getEarlierEpoch() == finalizing.getEpoch() && recovery.getEpoch() <= epoch)
+                .filter(recovery -> recovery.getForcing().getEarlierEpoch() == finalizing.getEpoch()
+                        && recovery.getEpoch() <= epoch)
                 .findFirst()
-                .map(recovery -> Stream.concat(Stream.of(finalizing, recovery), forks.stream()).toList())
+                .map(recovery -> Stream.concat(Stream.of(finalizing, recovery), forks.stream())
+                        .toList())
                 .orElse(forks);
     }
 }

@@ -1,11 +1,10 @@
 package org.harbinger.cluster.store;
 
-import org.harbinger.cluster.wire.Fork;
-import java.util.List;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +15,7 @@ import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Versions;
+import org.harbinger.cluster.wire.Fork;
 import org.harbinger.cluster.wire.History;
 import org.harbinger.cluster.wire.ServerAddress;
 import org.harbinger.cluster.wire.ServerFile;

@@ -64,7 +64,11 @@ public final class Forks {
 
     /** The fork that an outset would have added, had its cluster version allowed that. */
     static Fork unnamed(ByteString inOutset, Topology revived, long epoch) {
-        Fork.Builder fork = Futures.parse(History.parser(), complete(inOutset, revived, epoch)).getForksList().getLast().toBuilder();
+        Fork.Builder fork =
+                Futures.parse(History.parser(), complete(inOutset, revived, epoch))
+                        .getForksList()
+                        .getLast()
+                        .toBuilder();
         fork.getForcingBuilder().setEarlierEpoch(revived.epoch());
         return fork.build();
     }

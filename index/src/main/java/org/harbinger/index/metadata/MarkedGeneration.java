@@ -1,14 +1,13 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.cluster.store.WrittenOffFiles;
-import org.harbinger.runtime.Host;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.cluster.store.WrittenOffFiles;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.runtime.Host;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -87,12 +86,15 @@ final class MarkedGeneration {
 
     /** A folder of written-off files may be run with the credentials of the real server, whose mark it must leave alone. */
     private CompletableFuture<Void> writeUnlessRescuing(ClusterGeneration reached) {
-        return WrittenOffFiles.areBeingRead(host).thenAcceptAsync(isRescue -> {
-            if (!isRescue) {
-                write(reached);
-            }
-            marked = reached;
-        }, host.fileWork());
+        return WrittenOffFiles.areBeingRead(host)
+                .thenAcceptAsync(
+                        isRescue -> {
+                            if (!isRescue) {
+                                write(reached);
+                            }
+                            marked = reached;
+                        },
+                        host.fileWork());
     }
 
     private void write(ClusterGeneration reached) {

@@ -1,7 +1,5 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.cluster.Cluster;
-import org.harbinger.cluster.Roster;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,7 +16,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
+import org.harbinger.cluster.Cluster;
 import org.harbinger.cluster.Replicas;
+import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.cluster.StateMachine;
 import org.harbinger.index.calls.Futures;
@@ -115,7 +115,8 @@ public final class MetadataCache {
     public StateMachine newMachine() {
         return new MetadataMachine(
                 applied -> adopt(applied.since(topology.version())),
-                () -> ledSinceNanos = host.clock().monotonicNanos(), roster::noteUnnamedRecovery);
+                () -> ledSinceNanos = host.clock().monotonicNanos(),
+                roster::noteUnnamedRecovery);
     }
 
     /** When this server last became the metadata leader. */

@@ -1,6 +1,5 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.cluster.wire.Fork;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.harbinger.cluster.StateMachine;
+import org.harbinger.cluster.wire.Fork;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.wire.Change;
 import org.harbinger.index.metadata.wire.ChangeResult;
@@ -51,7 +51,8 @@ final class MetadataMachine implements StateMachine {
                 entries.addAll(outset);
                 ByteString unnamed = change.getOutset().getUnnamedHistory();
                 if (!unnamed.isEmpty()) {
-                    onUnnamedRecovery.accept(Forks.unnamed(unnamed, newest, outset.getFirst().getCluster().getEpoch()));
+                    onUnnamedRecovery.accept(Forks.unnamed(
+                            unnamed, newest, outset.getFirst().getCluster().getEpoch()));
                 }
             }
             write(entries, newest.version() + RECOVERY_LEAP);

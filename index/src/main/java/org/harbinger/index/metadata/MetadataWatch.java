@@ -1,6 +1,5 @@
 package org.harbinger.index.metadata;
 
-import org.harbinger.index.metadata.wire.Outset;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import org.harbinger.cluster.Rpc;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.wire.Delta;
+import org.harbinger.index.metadata.wire.Outset;
 import org.harbinger.index.metadata.wire.Watch;
 import org.harbinger.index.metadata.wire.WatchReply;
 import org.harbinger.runtime.Clock;
@@ -158,7 +158,8 @@ public final class MetadataWatch {
 
     /** Adds this server's history to an outset, continued by a recovery of the metadata from {@code survivors}. */
     public Outset.Builder withHistory(Outset outset, long randomId, List<Holder> survivors, boolean byCredentials) {
-        ByteString history = Forks.withRecovery(roster.history(), randomId, outset.getLostServersList(), survivors, byCredentials);
+        ByteString history =
+                Forks.withRecovery(roster.history(), randomId, outset.getLostServersList(), survivors, byCredentials);
         return rpc.versions().has(ClusterVersion.SAFER_RULES)
                 ? outset.toBuilder().setHistory(history)
                 : outset.toBuilder().setUnnamedHistory(history);

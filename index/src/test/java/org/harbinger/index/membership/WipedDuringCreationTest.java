@@ -1,19 +1,18 @@
 package org.harbinger.index.membership;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.Arguments;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.index.Founding;
 import org.harbinger.index.Site;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class WipedDuringCreationTest {
     private final Site site = new Site(new Simulation(1));
@@ -40,7 +39,9 @@ class WipedDuringCreationTest {
     }
 
     static Stream<Arguments> instants() {
-        return IntStream.range(0, 24).boxed().flatMap(instant -> Stream.of(Arguments.of(instant, false), Arguments.of(instant, true)));
+        return IntStream.range(0, 24)
+                .boxed()
+                .flatMap(instant -> Stream.of(Arguments.of(instant, false), Arguments.of(instant, true)));
     }
 
     @ParameterizedTest

@@ -22,7 +22,8 @@ class MetadataOnFullDiskTest {
         full.machine.disk().setFull(false);
         site.runSeconds(5);
 
-        assertThat(new MetadataFile(full.host.disk()).load().operatorTokenHash()).isEqualTo("real");
+        assertThat(new MetadataFile(full.host.disk()).load().operatorTokenHash())
+                .isEqualTo("real");
     }
 
     @Test

@@ -1,13 +1,13 @@
 package org.harbinger.index.recovery;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seat that ran all along rules a recovery out, even if it has had no leader. */
 class LongPauseTest {

@@ -1,6 +1,5 @@
 package org.harbinger.index.recovery;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.MetadataWaits.startAfter;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers that have no right to the cluster try to go on, while its real servers are paused or stopped. */
 class RivalHistoriesTest {
@@ -129,7 +129,9 @@ class RivalHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a gateway cannot tell a void recovery from a valid one", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a gateway cannot tell a void recovery from a valid one",
+            withExceptions = AssertionError.class)
     void shouldHaveAGenerationThatGatewaysTakeOnceARivalIsGone() {
         cluster.settle();
         cluster.machine("s2").losePower();
@@ -145,7 +147,9 @@ class RivalHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing that it can hear shows the recovery to be void", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "nothing that it can hear shows the recovery to be void",
+            withExceptions = AssertionError.class)
     void shouldKeepAnEmptyServerFromARivalThatIsItsOnlyRunningSeed() {
         cluster.settle();
         cluster.machine("s2").losePower();

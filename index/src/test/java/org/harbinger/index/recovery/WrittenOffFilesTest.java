@@ -1,11 +1,11 @@
 package org.harbinger.index.recovery;
 
-import org.harbinger.api.ClusterGeneration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.index.TestCluster;

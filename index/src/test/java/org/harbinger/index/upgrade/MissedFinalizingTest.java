@@ -1,12 +1,12 @@
 package org.harbinger.index.upgrade;
 
-import java.util.stream.Stream;
-import org.harbinger.cluster.Group;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.VersionRange;
+import org.harbinger.cluster.Group;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a server that was away when the cluster began to name its history. */
 class MissedFinalizingTest {
