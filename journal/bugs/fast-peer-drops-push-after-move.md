@@ -11,3 +11,6 @@ So a minority never moves a true clock, and a wrong one stays corrected when oth
 **Left.** A server that is up to 2 s off, and has heard no majority of true clocks since it started, dates moves by its own time. That is always so in a pair.
 
 **Test.** Three cases of `MoveUnderSmallErrorTest` with dead servers failed before, and so did the one with seven servers.
+
+**Why no rule mends a pair.** Let one clock be 1.5 s ahead of the other, and a push be dated between their two times for a move. If the slower is true, the push is from the new place, and if the faster is, from the old one.
+The messages are the same. So it is for any gap while [the time is a guess](../agreed-time.md). The push is dropped, and its sensor stays unchecked. Two cases of `MoveUnderSmallErrorTest` show that, and are expected to fail.

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -134,6 +135,16 @@ record Agreement(int others, List<Answer> answers) {
     long guessedAheadMillis(Vote own, Choice time) {
         long earliest = lasting(own).mapToLong(Vote::lead).reduce(time.lead, Math::min);
         return time.confirmed || isNear(earliest, time.lead) ? 0 : time.lead - earliest;
+    }
+
+    /** How far a time is ahead of half of the wall clocks, as while servers keep it after those were set back. */
+    long aheadOfWallsMillis(long ownWall, Choice time) {
+        long[] walls = LongStream.concat(
+                        LongStream.of(ownWall), answers.stream().mapToLong(Answer::wall))
+                .sorted()
+                .toArray();
+        long middle = walls[(walls.length - 1) / 2];
+        return isNear(middle, time.lead) ? 0 : Math.max(0, time.lead - middle);
     }
 
     private long latestLasting(Vote own) {

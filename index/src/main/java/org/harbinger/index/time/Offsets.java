@@ -19,7 +19,18 @@ final class Offsets {
     /** Five rounds of questions. */
     private static final long KEPT_MILLIS = 10_000;
 
+    /** Two servers' times part by at most 1 ms in so many, unless one steps. */
+    private static final long DRIFT_PARTS = 333;
+
     private record Sample(long leastLead, long mostLead, long atMillis) {
+        /** A slow answer says little, so it keeps the bounds of an earlier one that it does not contradict. */
+        Sample within(Sample earlier) {
+            long driftMillis = Math.ceilDiv(atMillis - earlier.atMillis, DRIFT_PARTS);
+            long least = Math.max(leastLead, earlier.leastLead - driftMillis);
+            long most = Math.min(mostLead, earlier.mostLead + driftMillis);
+            return least <= most ? new Sample(least, most, atMillis) : this;
+        }
+
         /** The most by which that server is ahead, or behind if negative. 0 if the question's journey may explain it all. */
         long from(long lead) {
             return leastLead > lead + NOISE_MILLIS
@@ -32,7 +43,10 @@ final class Offsets {
 
     /** A server had that time between two moments on the monotonic clock. */
     synchronized void note(String server, long theirMillis, long sentMillis, long nowMillis) {
-        byServer.put(server, new Sample(theirMillis - nowMillis, theirMillis - sentMillis, nowMillis));
+        byServer.merge(
+                server,
+                new Sample(theirMillis - nowMillis, theirMillis - sentMillis, nowMillis),
+                (earlier, now) -> now.within(earlier));
     }
 
     ClockError errorOf(long lead, long nowMillis) {

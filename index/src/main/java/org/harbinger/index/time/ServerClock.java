@@ -364,7 +364,8 @@ public final class ServerClock implements Clock {
         }
         goesByOthers = !ownStands;
         error = witnesses.errorOf(ownStands ? own : time.lead()).toBuilder()
-                .setGuessedAheadMs(others.guessedAheadMillis(vote, time))
+                .setGuessedAheadMs(
+                        Math.max(others.guessedAheadMillis(vote, time), others.aheadOfWallsMillis(wall, time)))
                 .build();
         toMiddleMillis = witnesses.toMiddleMillis(ownStands ? own : time.lead(), toMiddleMillis);
         disputed = !time.confirmed() && others.anyDiffersFrom(own);

@@ -7,8 +7,10 @@ import java.util.List;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A minority of clocks is off by too little to be outvoted, and a sensor that only pushes is moved. */
 class MoveUnderSmallErrorTest {
@@ -49,6 +51,60 @@ class MoveUnderSmallErrorTest {
                         .isEqualTo(20);
             }
         }
+    }
+
+    @Test
+    void shouldNotDateAMoveAheadByTheDelayOfOthersAnswers() {
+        cluster = new TestCluster(1, 3);
+        cluster.machine("s2").losePower();
+        cluster.machine("s2").clock().jump(Duration.ofMillis(-1_500));
+        cluster.start("s2");
+        cluster.runSeconds(10);
+        List<String> others = List.of("s0", "s1");
+
+        for (int turn = 0; turn < 20; turn++) {
+            others.forEach(server -> cluster.machine(server).pause());
+            cluster.sim.runFor(Duration.ofMillis(400));
+            others.forEach(server -> cluster.machine(server).resume());
+            cluster.sim.runFor(Duration.ofMillis(350));
+            put("s2", "d", 51.5 + turn / 1_000.0);
+            cluster.sim.runFor(Duration.ofMillis(30));
+
+            assertThat(isTaken("s0", PushedReading.of("d", 20, cluster.sim.nowMillis())))
+                    .as("turn %d", turn)
+                    .isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "neither server of a pair can tell which clock is the true one",
+            withExceptions = AssertionError.class)
+    void shouldTakeAPushFromJustAfterAMoveThroughTheFastServerOfAPair() {
+        assertTakesAPushAfterAMoveInAPair(1_500);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no majority, moves are dated by the latest time",
+            withExceptions = AssertionError.class)
+    void shouldTakeAPushFromJustAfterAMoveWhileTheTimeIsAGuess() {
+        assertTakesAPushAfterAMoveInAPair(120_000);
+    }
+
+    private void assertTakesAPushAfterAMoveInAPair(long aheadMillis) {
+        cluster = new TestCluster(1, 2);
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).losePower());
+        cluster.machine("s1").clock().jump(Duration.ofMillis(aheadMillis));
+        servers.forEach(cluster::start);
+        cluster.runSeconds(90);
+        put("s1", "d", 51.5);
+        put("s1", "d", 51.6);
+        cluster.sim.runFor(Duration.ofMillis(300));
+
+        assertThat(isTaken("s1", PushedReading.of("d", 20, cluster.sim.nowMillis())))
+                .isTrue();
     }
 
     private void put(String server, String id, double lat) {

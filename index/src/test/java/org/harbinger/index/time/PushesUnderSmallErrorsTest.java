@@ -34,6 +34,22 @@ class PushesUnderSmallErrorsTest {
                 .isEqualTo(7);
     }
 
+    /** The gateway is as far ahead as the servers were, so it shows nothing. */
+    @ParameterizedTest
+    @CsvSource({"1, 4", "3, 4", "3, 60"})
+    void shouldDoubtAReadAgainstAPushWhileServersKeepTheTimeThatTheirClocksHaveLeft(int servers, int seconds) {
+        TestCluster cluster = new TestCluster(1, servers);
+        cluster.running().forEach(server -> cluster.machine(server).clock().jump(Duration.ofSeconds(-seconds)));
+        cluster.runSeconds(15);
+        cluster.await(cluster.registry().put(DOCK));
+        assertThat(cluster.demand(DOCK).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+
+        cluster.await(cluster.registry()
+                .push(List.of(PushedReading.of("d", 0, cluster.clock("s0").wallMillis())), ""));
+
+        assertThat(cluster.demand(DOCK).rows().label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
     /** Its source may share the server's clock. One from long before the step is surely earlier. */
     @ParameterizedTest
     @CsvSource({"2500, true", "20000, false"})
