@@ -12,6 +12,17 @@ public final class Precision {
 
     private Precision() {}
 
+    /** Whether one may be the other with fewer decimals. One decimal is the least, so counts that differ never pass. */
+    public static boolean mayDifferByRounding(float first, float second) {
+        if (!Float.isFinite(first - second)) {
+            return false;
+        }
+        BigDecimal one = new BigDecimal(Float.toString(first)).stripTrailingZeros();
+        BigDecimal other = new BigDecimal(Float.toString(second)).stripTrailingZeros();
+        int decimals = Math.max(1, Math.min(one.scale(), other.scale()));
+        return one.subtract(other).abs().compareTo(BigDecimal.valueOf(5, decimals + 1)) <= 0;
+    }
+
     /**
      * Undoes the widening of a float, which turns a device's 35.4 into 35.400001525878906 and so puts it above an edge at
      * 35.4. Any other value is returned as it is.

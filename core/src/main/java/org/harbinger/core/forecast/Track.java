@@ -2,6 +2,7 @@ package org.harbinger.core.forecast;
 
 import java.util.Arrays;
 import org.harbinger.api.Family;
+import org.harbinger.api.Precision;
 
 /** What a sensor did lately: its last readings, its time in state, its trend and its swing. */
 final class Track {
@@ -147,6 +148,13 @@ final class Track {
     /** Whether it has been read, and never with another value. */
     boolean hasOnlyRead(double only) {
         return !isEmpty() && value == only && earlierSeconds[0] == 0;
+    }
+
+    /** Whether it has kept to one value since another track's last reading, and that value is the other's but for rounding. */
+    boolean endsInRoundedCopyOf(Track other) {
+        return !isEmpty()
+                && hasHeldSince(other.lastMillis)
+                && Precision.mayDifferByRounding((float) value, (float) other.value);
     }
 
     /** The time between its readings if they keep to a period, up to one at this time, though some may be lost. Otherwise 0. */

@@ -5,6 +5,8 @@ import static org.harbinger.core.forecast.Town.HOUR;
 import static org.harbinger.core.forecast.Town.MINUTE;
 
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Tag;
@@ -71,6 +73,25 @@ class StuckSensorsTest {
         assertThat(fresh.lastReadMillis(0)).isEqualTo(town.now + 6 * MINUTE);
     }
 
+    /** The history has one decimal fewer than the readings. It may begin before the gauge jammed. */
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "1, 0", "1, 300"})
+    void whenItsHistoryIsRounded(int hours, int livelyRows) {
+        jamTheFirst(LearningRules.CURRENT);
+        long endMillis = town.forecaster.lastReadMillis(0) + hours * HOUR;
+        upload(endMillis, row -> row < livelyRows ? 1.5 + row % 3 / 10.0 : 1.1);
+        assertThat(town.forecaster.isStuck(0)).isTrue();
+
+        town.forecaster.learn(0, JAMMED, endMillis + 2 * HOUR);
+        assertThat(town.forecaster.isStuck(0)).isTrue();
+    }
+
+    private void upload(long endMillis, IntToDoubleFunction valueInRow) {
+        long[] times = LongStream.rangeClosed(-432, 0).map(row -> endMillis + row * 10 * MINUTE).toArray();
+        History history = History.ofSamples(times, IntStream.range(0, times.length).mapToDouble(valueInRow).toArray());
+        town.forecaster.uploadModel(0, Fitter.train(town.kind, List.of(history), Fitter.Effort.QUICK, 1).fitSensor(history));
+    }
+
     /** The history ends an hour before the last reading, or after it. */
     @ParameterizedTest
     @CsvSource({"CURRENT, -1, 0, true", "CURRENT, 1, 0, true", "CURRENT, 1, 0.5, false", "CREDULOUS, 1, 0, false"})
@@ -78,16 +99,8 @@ class StuckSensorsTest {
         jamTheFirst(rules);
         long lastMillis = town.forecaster.lastReadMillis(0);
         long endMillis = lastMillis + hours * HOUR;
-        long[] times = LongStream.rangeClosed(-432, 0)
-                .map(row -> endMillis + row * 10 * MINUTE)
-                .toArray();
-        double[] values = LongStream.of(times).mapToDouble(_ -> JAMMED + step).toArray();
-        History history = History.ofSamples(times, values);
 
-        town.forecaster.uploadModel(
-                0,
-                Fitter.train(town.kind, List.of(history), Fitter.Effort.QUICK, 1)
-                        .fitSensor(history));
+        upload(endMillis, _ -> JAMMED + step);
 
         assertThat(town.forecaster.isStuck(0)).isEqualTo(stuck);
         assertThat(town.forecaster.lastReadMillis(0)).isEqualTo(Math.max(lastMillis, endMillis));

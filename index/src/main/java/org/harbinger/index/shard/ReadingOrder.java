@@ -1,6 +1,6 @@
 package org.harbinger.index.shard;
 
-import java.math.BigDecimal;
+import org.harbinger.api.Precision;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -97,13 +97,7 @@ final class ReadingOrder {
         boolean mayBeOneSample = seen.source() == Source.PUSHED
                 ? known.source() == Source.STORED
                 : seen.source() == Source.STORED && (known.source() == Source.PUSHED || known.source() == Source.MIXED);
-        if (!mayBeOneSample || known.disputed() || !Float.isFinite(known.value() - (float) seen.value())) {
-            return false;
-        }
-        BigDecimal one = new BigDecimal(Float.toString(known.value())).stripTrailingZeros();
-        BigDecimal other = new BigDecimal(Float.toString((float) seen.value())).stripTrailingZeros();
-        int decimals = Math.max(1, Math.min(one.scale(), other.scale()));
-        return one.subtract(other).abs().compareTo(BigDecimal.valueOf(5, decimals + 1)) <= 0;
+        return mayBeOneSample && !known.disputed() && Precision.mayDifferByRounding(known.value(), (float) seen.value());
     }
 
     /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
