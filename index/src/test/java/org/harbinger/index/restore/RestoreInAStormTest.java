@@ -20,6 +20,7 @@ import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a few sensors have shown of a storm is kept by their shard, and no backup has that. */
 class RestoreInAStormTest {
@@ -72,6 +73,30 @@ class RestoreInAStormTest {
         restore();
 
         assertThat(heir.search("s0", BAD_AIR).counts()).isEqualTo(new Counts(0, 0, 0, MONITORS));
+    }
+
+    @Test
+    @ExpectedToFail("a backup is the same whether or not a storm follows it, and no restored sensor may be read yet")
+    void aStormJustAfterTheBackupLeavesNoMatchRejected() {
+        readAThirdAt(20);
+        heir.reply = Radio.Reply.fresh(150);
+
+        restore();
+
+        assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
+    }
+
+    /** The first read waits 260 s, and a patrol finds a storm within five minutes. The readings would last for half an hour. */
+    @Test
+    @ExpectedToFail("matches are still rejected by then, for a cause that is not traced")
+    void thatStormIsFoundOnceSensorsMayBeRead() {
+        readAThirdAt(20);
+        heir.reply = Radio.Reply.fresh(150);
+
+        restore();
+        heir.runSeconds(260 + 300);
+
+        assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
     }
 
     private void readAThirdAt(double value) {
