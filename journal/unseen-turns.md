@@ -51,3 +51,19 @@ Too wide a forecast rejects a narrow range as well, which is why the last row is
 A district now needs a run of punctual readings.
 
 **Cost.** More gauges are unchecked for a narrow range, during a gradual move and for two periods after it. A district stores nine more bytes. `PushingFleetsTest.fewAreRejectedInThePeriodAfterARise` is the test.
+
+## One way within a period: not kept
+
+**The problem.** Of the gauges that were still rejected, three in five had a forecast too wide for the range. Most others followed a false fall.
+
+**The attempt.** Readings do measure the distance over a whole period. If the district went one way, each gauge has gone between none and all of that. Up to half of a widened forecast said so. These are the shares rejected, in 200 fleets each:
+
+| Weight | After a short rise | During it | After any rise | After a crest |
+|---|--:|--:|--:|--:|
+| None | 3.4% | 3.4% | 1.4% | 2.3% |
+| 0.35 | 1.1% | 1.0% | 0.7% | 2.3% |
+| 0.5 | 0.8% | 0.7% | 0.5% | 2.8% |
+| 0.7, with a bridge of 0.15 | 0.7% | 0.8% | 0.5% | 4.7% |
+
+**Why it was taken out.** At 0.5 it failed `RampReadsTest`: a read no longer seemed to settle anything on a ramp that goes on.
+`PushingFleetsTest.norInManyOtherFleets` is an expected failure. A crest, which falls as soon as it has risen, is a little worse. During a rise 74% are unchecked for a narrow range, where 62% were. The first test's limit is back at 3%, which its own fleets only just meet.

@@ -17,7 +17,7 @@ Each row has 30 random fleets, and counts the flooded gauges that had yet to pus
 | 150, 650 km, 30% | 0 | 59 | 0 |
 | 100, 1,650 km, all | 0 | 733 | 0 |
 
-No dry gauge was a predicted match in any of them. A gauge that is cut off by a gap, or by a town near it, can still miss a wide flood.
+No dry gauge was a predicted match in any of them. A gauge that is cut off by a town near it can still miss a wide flood. [A later fix](flood-spreads-to-next-town.md) allows gaps, and 2,000 km.
 
 **Cost.** The small districts had also made `Neighbours.hedge` slow, since it compared every pair. It now looks along one axis, and stops where no move could bear more.
 Two hours of 20,000 gauges around the world, ending in a flood, took over 70 times the CPU of 0.3.0's rules before we stopped the run. With the larger districts it took 4.2 times, and with both changes 1.6 times. Each was one run on a busy machine.

@@ -94,8 +94,13 @@ final class ChangepointHypotheses {
         float level = best.level(nowMillis);
         if (best.isSloping()) {
             add(best, Move.step(startMillis, 0, 0), seconds / BEND_SECONDS);
+        } else if (level != 0 && sensor.isLetGo(rules)) {
+            addEnd(best, startMillis, seconds / undoSeconds(best, nowMillis));
         } else if (level != 0 && best.lastMade().isStep()) {
-            add(best, Move.step(startMillis, -level, 0.1f * level), seconds / undoSeconds(best, nowMillis));
+            add(
+                    best,
+                    Move.step(startMillis, -level, ChangepointHypothesis.UNDO_DOUBT * level),
+                    seconds / undoSeconds(best, nowMillis));
         } else if (level != 0) {
             Move last = best.lastMade();
             add(best, Move.slope(startMillis, -last.size(), last.size() / 2), seconds / undoSeconds(best, nowMillis));
@@ -115,7 +120,10 @@ final class ChangepointHypotheses {
             news = null;
         }
         if (news != null) {
-            add(best, news.startingAt(startMillis), newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS));
+            addNews(
+                    news.startingAt(startMillis),
+                    newsChanceAt(nowMillis) * Math.min(1, seconds / NEWS_SECONDS),
+                    sensor.isLetGo(rules));
         }
         for (ChangepointHypothesis hypothesis : beam) {
             hypothesis.weight *= sensor.teach(hypothesis, value, rules)
@@ -182,6 +190,22 @@ final class ChangepointHypotheses {
         if (chance * before.weight > LEAST_WEIGHT) {
             float weight = before.weight * Math.min(chance, 0.5f);
             branch(before, move, weight);
+            before.weight -= weight;
+        }
+    }
+
+    private void addNews(Move move, float chance, boolean letsGo) {
+        if (letsGo && move.size() == 0) {
+            addEnd(best(), move.startMillis(), chance);
+        } else {
+            add(best(), move, chance);
+        }
+    }
+
+    private void addEnd(ChangepointHypothesis before, long millis, float chance) {
+        if (millis > before.turnMillis() && before.level(millis) != 0) {
+            float weight = before.weight * Math.min(chance, 0.5f);
+            beam.add(before.undoneAt(millis, weight));
             before.weight -= weight;
         }
     }
@@ -255,9 +279,9 @@ final class ChangepointHypotheses {
         return sum;
     }
 
-    /** A turn that has become sure since this was last asked, or null. */
+    /** A turn that has become sure since this was last asked, or null. A move of no size tells of an end. */
     @Nullable
-    Move takeNews(long nowMillis, LearningRules rules) {
+    Move takeNews(long nowMillis, boolean letsGo, LearningRules rules) {
         ChangepointHypothesis best = best();
         long turnMillis = best.turnMillis();
         // A slope's first readings look like a step, so one that was told as that is told again.
@@ -277,6 +301,9 @@ final class ChangepointHypotheses {
         toldMillis = turnMillis;
         toldSlope = best.isSloping();
         news = null;
+        if (letsGo && best.level(nowMillis) * last.size() <= 0) {
+            return Move.step(turnMillis, 0, 0);
+        }
         float doubt = rules.doubtsToldSlopes() && !last.isStep() ? SLOPE_NEWS_DOUBT : NEWS_DOUBT;
         return last.isStep() || best.isSloping()
                 ? last.believed(last.size(), last.variance() + Maths.square(doubt * last.size()))
@@ -284,8 +311,11 @@ final class ChangepointHypotheses {
     }
 
     /** Hears of a neighbour's turn, which has this chance of coming here too. Returns whether that changed anything. */
-    boolean hear(Move move, float chance, long nowMillis) {
+    boolean hear(Move move, float chance, long nowMillis, boolean letsGo) {
         ChangepointHypothesis best = best();
+        if (letsGo && move.size() == 0 && best.level(nowMillis) == 0) {
+            return false;
+        }
         if (goesOnFrom(best, move)) {
             boolean unheard =
                     beam.stream().noneMatch(hypothesis -> hypothesis.isSloping() && hypothesis.weight > chance / 2);
@@ -315,7 +345,7 @@ final class ChangepointHypotheses {
         long startMillis = (Math.clamp(readMillis, move.startMillis(), Math.max(move.startMillis(), nowMillis))
                         + move.startMillis())
                 / 2;
-        add(best, move.startingAt(startMillis), (chance - known) / 2);
+        addNews(move.startingAt(startMillis), (chance - known) / 2, letsGo);
         settle(nowMillis);
         return true;
     }

@@ -21,6 +21,9 @@ final class ChangepointHypothesis {
     /** Over less than this share of the distance so far, a scale's slope would be lost in rounding. */
     private static final float LEAST_SECANT = 0.01f;
 
+    /** How far from where it began a move may end, as a share of it. */
+    static final float UNDO_DOUBT = 0.1f;
+
     private static final Move[] NONE = {};
 
     float weight;
@@ -32,6 +35,8 @@ final class ChangepointHypothesis {
     private float confirmations;
 
     final Uptake uptake;
+    /** Stored apart, since older formats lack it. */
+    Extent extent = Extent.NONE;
 
     ChangepointHypothesis(float weight) {
         this(weight, new Uptake());
@@ -47,6 +52,7 @@ final class ChangepointHypothesis {
         copy.moves = moves;
         copy.covariance = covariance;
         copy.confirmations = confirmations;
+        copy.extent = extent;
         return copy;
     }
 
@@ -70,6 +76,22 @@ final class ChangepointHypothesis {
             next.append(move);
         }
         return next;
+    }
+
+    /** This hypothesis and then a step back to where it began. Whatever is later learnt of the way there also holds for the way back. */
+    ChangepointHypothesis undoneAt(long millis, float newWeight) {
+        float level = distance(Long.MIN_VALUE, millis);
+        ChangepointHypothesis undone = then(Move.step(millis, -level, UNDO_DOUBT * level), newWeight);
+        int size = undone.moves.length;
+        int back = size - 1;
+        for (int i = 0; i < back; i++) {
+            float shared = -undone.covarianceOf(i, Long.MIN_VALUE, millis - 1);
+            undone.covariance[i * size + back] = shared;
+            undone.covariance[back * size + i] = shared;
+        }
+        undone.covariance[size * size - 1] += undone.variance(Long.MIN_VALUE, millis - 1);
+        undone.moves[back] = undone.last().believed(-level, undone.covariance[size * size - 1]);
+        return undone;
     }
 
     private void append(Move move) {
@@ -334,6 +356,11 @@ final class ChangepointHypothesis {
 
     float confirmations() {
         return confirmations;
+    }
+
+    /** Whether no reading has borne out its moves, besides the one that suggested them. */
+    boolean isUnconfirmed() {
+        return !isCalm() && extent.isEmpty() && confirmations < 0.5f && turnsSince(Long.MIN_VALUE) == 1;
     }
 
     void confirm(float followed) {

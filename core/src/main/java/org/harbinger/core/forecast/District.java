@@ -72,6 +72,11 @@ final class District implements Districts.Area {
         return Maths.limit((float) (lon - this.lon) * radiiPerDegree * eastShrink, FARTHEST_RADII);
     }
 
+    /** A degree of longitude over one of latitude, at its centre. */
+    float eastShrink() {
+        return eastShrink;
+    }
+
     float northOf(double lat) {
         return Maths.limit((float) (lat - this.lat) * radiiPerDegree, FARTHEST_RADII);
     }
@@ -100,7 +105,7 @@ final class District implements Districts.Area {
 
     int bytes() {
         int fixed = Integer.BYTES + 6 * Float.BYTES + 2 * ResidualFilter.BYTES + Outlook.Terms.BYTES;
-        return fixed + hypotheses.bytes() + evidenceBytes();
+        return fixed + hypotheses.bytes() + hypotheses.all().size() * Extent.BYTES + evidenceBytes();
     }
 
     int evidenceBytes() {
@@ -125,6 +130,7 @@ final class District implements Districts.Area {
 
     /** What a copy needs in order to give the same forecasts before its first reading. */
     void writeOutlook(ByteBuffer out) {
+        hypotheses.all().forEach(hypothesis -> hypothesis.extent.write(out));
         out.putLong(terms.nowMillis())
                 .putFloat(terms.noise())
                 .putFloat(terms.clarity())
@@ -134,6 +140,7 @@ final class District implements Districts.Area {
     }
 
     void readOutlook(ByteBuffer in) {
+        hypotheses.all().forEach(hypothesis -> hypothesis.extent = Extent.read(in));
         publish(new Outlook.Terms(in.getLong(), in.getFloat(), in.getFloat(), in.getLong(), in.get()));
         hedge = new Hedge(in.getFloat(), in.getFloat());
     }

@@ -20,7 +20,7 @@ final class Districts {
     /** Just over the diagonal of such a cube, so a district that has just been drawn has no sensor this far from its centre. */
     private static final float FAR_METERS = 1.75f * WIDEST_METERS;
     /** The same for sensors that are {@link #areScattered scattered}. */
-    private static final float WIDEST_SCATTERED_METERS = 1_000_000;
+    private static final float WIDEST_SCATTERED_METERS = 2_000_000;
     /** Sensors make a town if enough to confirm a move lie within this share of their district's width. */
     private static final float TOWN_SHARE = 1 / 16f;
 
@@ -91,19 +91,14 @@ final class Districts {
     }
 
     /**
-     * Whether sensors lie thinly over one region, with no town and no wide gap among them. Any move that enough of them confirm is then a
-     * wide one, and parts of the region would have too few to confirm it.
+     * Whether sensors lie thinly over one region, with no town among them. Parts of the region would have too few
+     * to confirm a wide move, and its {@link Extent} keeps a narrow one in its place.
      */
     private boolean areScattered(List<float[]> points) {
         float[] sorted = sortedAlong(widestAxis(points), points);
         float widthMeters = sorted[sorted.length - 1] - sorted[0];
         if (sorted.length > usualSensors || widthMeters > WIDEST_SCATTERED_METERS) {
             return false;
-        }
-        for (int i = 1; i < sorted.length; i++) {
-            if (sorted[i] - sorted[i - 1] > WIDEST_METERS) {
-                return false;
-            }
         }
         for (float[] point : points) {
             int near = 0;

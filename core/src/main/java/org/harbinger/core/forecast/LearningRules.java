@@ -34,6 +34,12 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
+    /** Whether the end of a move of two states gives back just what that took, here and in the districts that hear of it. */
+    boolean tiesEndsToMoves() {
+        return this == CURRENT;
+    }
+
+    /** Whether a district has a greatest width, and its moves an {@link Extent}. */
     boolean boundsDistricts() {
         return this == CURRENT;
     }

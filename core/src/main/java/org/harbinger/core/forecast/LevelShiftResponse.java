@@ -320,6 +320,9 @@ final class LevelShiftResponse extends ShiftResponse {
             hypothesis.uptake.time(east, north, weight * perDelay * error / variance, staggerSlope);
         }
         hypothesis.confirm(change * change > 4 * ownSpread * ownSpread && weight > 0 ? credit : 0);
+        if (change * change > 4 * ownSpread * ownSpread && surprise / change > 0.5f) {
+            extend(hypothesis, rules);
+        }
         hypothesis.correct(fromMillis, nowMillis, weight * gain * error / variance, weight * gain * gain / variance);
         return likelihood;
     }

@@ -111,7 +111,8 @@ final class Neighbours {
         }
         district.hypotheses.learn(sensor, value, presentMillis, rules);
         float share = sensor.shareMoved(district.hypotheses.best());
-        Move news = share > 0.5f ? district.hypotheses.takeNews(presentMillis, rules) : null;
+        boolean letsGo = sensor.isLetGo(rules);
+        Move news = share > 0.5f ? district.hypotheses.takeNews(presentMillis, letsGo, rules) : null;
         long keptMillis = rules.storesOutlooks() ? sensor.track.periodKeptAt(sensor.atMillis) : 0;
         publish(district, district.terms().at(presentMillis, sensor).afterReading(keptMillis));
         if (news != null && news.size() != 0) {
@@ -127,7 +128,7 @@ final class Neighbours {
                 if (other != district
                         && thereMillis - presentMillis < Profile.STEP_MILLIS
                         && reaches > LEAST_NEWS_CHANCE
-                        && other.hypotheses.hear(news, reaches, thereMillis)) {
+                        && other.hypotheses.hear(news, reaches, thereMillis, letsGo)) {
                     publish(other, other.terms().at(thereMillis, sensor));
                 }
             }

@@ -41,6 +41,9 @@ record Outlook(
 
     private static final float MOST_PART = 0.8f;
 
+    /** The most weight that forecasts give to moves which no second reading has shown. It leaves the sensors in doubt unchecked. */
+    private static final float MOST_UNCONFIRMED = 0.3f;
+
     private static final float LEAST_RAMPING_SHARE = 0.8f;
     private static final float LEAST_TEST_SECONDS = 0.02f;
     private static final float MOST_TEST_SECONDS = 5;
@@ -66,6 +69,11 @@ record Outlook(
 
         Terms at(long millis, ShiftResponse sensor) {
             return new Terms(millis, sensor.noise(), sensor.clarity(), periodMillis, punctuality);
+        }
+
+        /** Only a reading of two states is unclear. */
+        boolean areOfStates() {
+            return clarity < 1;
         }
 
         Terms afterReading(long keptMillis) {
@@ -100,8 +108,11 @@ record Outlook(
                 float minutes = Math.abs(nowMillis
                                 - Math.min(nowMillis, hypothesis.last().lastMillis()))
                         / 60_000f;
+                float share = terms.areOfStates()
+                        ? StateShiftResponse.partOfUsual(hypothesis, nowMillis)
+                        : hypothesis.share();
                 disturbance += hypothesis.weight
-                        * Math.min(1, 2 * Maths.square(hypothesis.share()))
+                        * Math.min(1, 2 * Maths.square(share))
                         / (1 + Maths.square(minutes / (hypothesis.level(nowMillis) == 0 ? 5 : 20)));
             }
             sum += hypothesis.weight;
@@ -124,6 +135,9 @@ record Outlook(
                 twin.weight += hypothesis.weight / sum;
             }
         }
+        if (!terms.areOfStates()) {
+            limitUnconfirmed(hypotheses);
+        }
         return new Outlook(
                 hypotheses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
@@ -132,6 +146,20 @@ record Outlook(
                 belief.readMillis(),
                 disturbance,
                 periodMillis);
+    }
+
+    /** The wilder a reading is, the worse calm explains it. But a faulty sensor explains it as well as any move does. */
+    private static void limitUnconfirmed(List<ChangepointHypothesis> hypotheses) {
+        float sum = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            sum += hypothesis.isUnconfirmed() ? hypothesis.weight : 0;
+        }
+        if (sum > MOST_UNCONFIRMED) {
+            for (ChangepointHypothesis hypothesis : hypotheses) {
+                hypothesis.weight *= hypothesis.isUnconfirmed() ? MOST_UNCONFIRMED / sum : 1;
+            }
+            hypotheses.add(new ChangepointHypothesis(sum - MOST_UNCONFIRMED));
+        }
     }
 
     /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */

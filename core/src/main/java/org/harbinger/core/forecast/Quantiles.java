@@ -15,6 +15,12 @@ final class Quantiles {
             .map(i -> LogOdds.level(1 - (i + 0.5f) / COUNT))
             .toArray();
 
+    /**
+     * In the mean, a continuous value counts as no further from the middle third of its distribution than this many times that's width.
+     * A small chance of a vast move would otherwise give a value that the sensor is sure not to have.
+     */
+    private static final double FENCE = 6;
+
     private static final int SHOWN_DIGITS = 6;
     /** Those that a double holds exactly. */
     private static final double[] POWERS_OF_TEN =
@@ -30,9 +36,13 @@ final class Quantiles {
     /** From a traced sketch's levels at its first time. */
     static ValueEstimate of(Sketch sketch) {
         Kind kind = sketch.kind;
+        double lower = greatestWith(LEVELS[COUNT / 3], sketch);
+        double upper = greatestWith(LEVELS[COUNT - 1 - COUNT / 3], sketch);
+        double reach = kind.family() == Family.CONTINUOUS ? FENCE * Math.abs(upper - lower) : Double.POSITIVE_INFINITY;
         double change = 0;
         for (int level : LEVELS) {
-            change += greatestWith(level, sketch) / COUNT - sketch.lastValue / COUNT;
+            double value = Math.max(lower - reach, Math.min(greatestWith(level, sketch), upper + reach));
+            change += value / COUNT - sketch.lastValue / COUNT;
         }
         return new ValueEstimate(
                 shown(Math.clamp(sketch.lastValue + change, kind.min(), kind.max())),

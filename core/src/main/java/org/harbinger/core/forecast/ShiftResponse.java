@@ -48,6 +48,9 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** The other side of such a step, and the chance of that. */
     private long otherFromMillis;
 
+    private float lat;
+    private float lon;
+    private float eastShrink;
     private float otherChance;
     private float partOfMoves;
 
@@ -83,6 +86,9 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
      */
     final void standAt(District district, double lat, double lon, int capacity) {
         this.capacity = capacity;
+        this.lat = (float) lat;
+        this.lon = (float) lon;
+        eastShrink = district.eastShrink();
         east = district.eastOf(lon);
         north = district.northOf(lat);
     }
@@ -100,7 +106,8 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
                 fromMillis = otherFromMillis;
                 chance += otherChance * (atLeastFromPlace(hypothesis, edge, alone) - chance);
             }
-            sum += hypothesis.weight * chance;
+            float spared = 1 - hypothesis.extent.chanceOfReaching(lat, lon, eastShrink);
+            sum += hypothesis.weight * (chance + spared * (alone - chance));
         }
         // Values near the limits of a float can overflow.
         return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
@@ -115,6 +122,13 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     final float teach(ChangepointHypothesis hypothesis, double value, LearningRules rules) {
         place(hypothesis);
         return teachFromPlace(hypothesis, value, rules);
+    }
+
+    /** Notes that this sensor has been seen to follow the hypothesis. */
+    final void extend(ChangepointHypothesis hypothesis, LearningRules rules) {
+        if (rules.boundsDistricts()) {
+            hypothesis.extent = hypothesis.extent.with(lat, lon);
+        }
     }
 
     /** Teaches the shard's {@link SizeEffect} by a reading, before the hypothesis has learnt that. */
@@ -158,6 +172,11 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
 
     /** From 0 to 1, how much of its district a hypothesis has been seen to move. */
     abstract float shareMoved(ChangepointHypothesis hypothesis);
+
+    /** Whether a move ends by letting go of the sensors that it took, so that its end has no size of its own. */
+    boolean isLetGo(LearningRules rules) {
+        return false;
+    }
 
     /** Anything smaller is weather. */
     abstract float leastMove();

@@ -54,6 +54,16 @@ final class StateShiftResponse extends ShiftResponse {
                 : Math.min(1, Math.abs(hypothesis.last().size()) / USUAL_SHARE);
     }
 
+    /** The size of its largest move, over that of a usual storm. A move of two states has no followers to count. */
+    static float partOfUsual(ChangepointHypothesis hypothesis, long nowMillis) {
+        return hypothesis.largestReach(nowMillis) / USUAL_SHARE;
+    }
+
+    @Override
+    boolean isLetGo(LearningRules rules) {
+        return rules.tiesEndsToMoves();
+    }
+
     @Override
     float leastMove() {
         return USUAL_SHARE / 2;
@@ -112,7 +122,10 @@ final class StateShiftResponse extends ShiftResponse {
         float above = chanceOf(value, upper(before, since + nudge));
         float below = chanceOf(value, upper(before, since - nudge));
         float slope = (above - below) / (nudge * (above + below));
-        hypothesis.confirm(value != track.value && (value - track.value) * since > 0 ? 1 : 0);
+        if ((value - track.value) * since > 0) {
+            hypothesis.confirm(1);
+            extend(hypothesis, rules);
+        }
         hypothesis.correct(fromMillis, nowMillis, slope, slope * slope * 0.5f);
         return chanceOf(value, upper(before, since));
     }

@@ -55,7 +55,7 @@ class FarCitiesTest {
 
     /** Half of them have pushed since the flood, and the rest have yet to. */
     @ParameterizedTest
-    @CsvSource({"20, 6", "60, 6", "150, 6", "100, 15"})
+    @CsvSource({"20, 6", "60, 6", "150, 6", "100, 15", "40, 15"})
     void gaugesThatAreScatteredOverACountryShareItsFlood(int gauges, double degrees) {
         int rejected = 0;
         for (int seed = 0; seed < 5; seed++) {
@@ -65,8 +65,29 @@ class FarCitiesTest {
             }
         }
 
-        // In the widest fleets, a gauge can lie beyond a storm's reach of all the others.
-        assertThat(rejected).isLessThanOrEqualTo(degrees > 10 ? 5 : 0);
+        assertThat(rejected).isZero();
+    }
+
+    /** No reading tells whether the small town has flooded too. */
+    @ParameterizedTest
+    @CsvSource({"3, 40", "20, 40", "20, 100", "60, 150"})
+    void aFloodInOneTownLeavesTheNextInDoubt(int unread, double apartKilometers) {
+        SplittableRandom random = new SplittableRandom(1);
+        SensorTable table = new SensorTable(GAUGES);
+        Forecaster forecaster = new Forecaster(Kind.RIVER_GAUGE, table);
+        for (int slot = 0; slot < GAUGES; slot++) {
+            double lat = 48 + (slot < unread ? apartKilometers / 111 : 0) + random.nextDouble(0.05);
+            table.add(
+                    new Sensor("s" + slot, "river-gauge", "g", lat, 7 + random.nextDouble(0.05), "", 0, 30, false), 1);
+            forecaster.add(slot);
+        }
+        table.publish();
+        push(forecaster, GAUGES, GAUGES - unread, random);
+
+        float stated = forecaster.probability(0, Range.atLeast(1.6), END);
+        assertThat(stated).isBetween(0.1f, 0.6f);
+        forecaster.importShared(forecaster.exportShared());
+        assertThat(forecaster.probability(0, Range.atLeast(1.6), END)).isEqualTo(stated);
     }
 
     @ParameterizedTest
@@ -91,11 +112,16 @@ class FarCitiesTest {
             forecaster.add(slot);
         }
         table.publish();
-        int firstFlooded = ROUNDS * gauges - (inTown > 0 ? inTown : gauges / 2);
+        push(forecaster, gauges, inTown > 0 ? inTown : gauges / 2, random);
+        return forecaster;
+    }
+
+    /** The gauges push in turn until {@link #END}, and the last few pushes show a flood. */
+    private static void push(Forecaster forecaster, int gauges, int flooded, SplittableRandom random) {
+        int firstFlooded = ROUNDS * gauges - flooded;
         for (int push = 0; push < ROUNDS * gauges; push++) {
             double level = random.nextGaussian(push < firstFlooded ? 1 : 2, 0.01);
             forecaster.learn(push % gauges, level, Town.START + 10 * MINUTE * push / gauges);
         }
-        return forecaster;
     }
 }

@@ -22,6 +22,7 @@ import org.harbinger.core.forecast.PushingGauges.Push;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random fleets of gauges with no history, which push through a flood. The rules of 0.3.0 show that each trial can fail. */
 @Tag("fast")
@@ -42,7 +43,22 @@ class PushingFleetsTest {
                         .mapToDouble(PushingFleetsTest::rejectedAsARiseEnds)
                         .average()
                         .orElseThrow())
-                .isLessThan(0.05);
+                .isLessThan(0.03);
+    }
+
+    @Test
+    @ExpectedToFail("readings that come once a period do not show when a rise ended")
+    void norInManyOtherFleets() {
+        assertThat(IntStream.range(1000, 1000 + 5 * FLEETS)
+                        .mapToDouble(PushingFleetsTest::rejectedAsARiseEnds)
+                        .average()
+                        .orElseThrow())
+                .isLessThan(0.02);
+    }
+
+    @Test
+    void oneWildReadingLeavesTheOthersExpectedAtTheirOwnLevel() {
+        assertThat(worst(PushingFleetsTest::expectedErrorAfterASpike)).isLessThan(0.5);
     }
 
     @Test
@@ -153,6 +169,27 @@ class PushingFleetsTest {
         return IntStream.range(0, town.size)
                 .mapToDouble(slot -> Objects.requireNonNull(town.forecaster.estimate(slot, later))
                         .expected())
+                .max()
+                .orElseThrow();
+    }
+
+    /** Gauges push together. The first of a round reads 400 m, and the rest have yet to come. */
+    static double expectedErrorAfterASpike(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Town town = new Town(Kind.RIVER_GAUGE, random.nextInt(20, 70));
+        double[] calm = random.doubles(town.size, 1, 3).toArray();
+        long period = MINUTE * random.nextInt(2, 20);
+        for (int round = 0; round < 40; round++, town.now += period) {
+            for (int slot = 0; slot < town.size; slot++) {
+                town.forecaster.learn(slot, calm[slot] * random.nextGaussian(1, 0.01), town.now);
+            }
+        }
+        town.forecaster.learn(0, 400, town.now);
+        ForecastTime later = ForecastTime.now(town.now + random.nextLong(period / 2));
+        return IntStream.range(1, town.size)
+                .mapToDouble(slot -> Math.abs(Objects.requireNonNull(town.forecaster.values(slot, later))
+                                .expected()
+                        - calm[slot]))
                 .max()
                 .orElseThrow();
     }

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unless a test says otherwise, a storm covers the western six tenths of the town. */
 class StormTest {
@@ -39,7 +41,11 @@ class StormTest {
     }
 
     private static Town calmTown(Kind kind) {
-        Town town = new Town(kind, SIZE);
+        return calmTown(kind, 1);
+    }
+
+    private static Town calmTown(Kind kind, int seed) {
+        Town town = new Town(kind, SIZE, seed);
         town.loadHistory(1);
         town.run(30 * MINUTE, 3);
         return town;
@@ -59,7 +65,34 @@ class StormTest {
     @ParameterizedTest
     @FieldSource("CASES")
     void aFewReadsCorrectTheRestAndTheEndIsNoticed(Case storm) {
-        Town town = calmTown(storm.kind);
+        assertFoundAndEnded(storm, 1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a few dozen readings of two states leave a storm's size in doubt",
+            withExceptions = AssertionError.class)
+    void soItIsOverBaysInEveryTown() {
+        IntStream.rangeClosed(2, 20)
+                .forEach(seed -> assertFoundAndEnded(CASES.get(0).getPayload(), seed));
+    }
+
+    @Test
+    @ExpectedToFail(value = "some storms take too many sentinel reads", withExceptions = AssertionError.class)
+    void soItIsForAirInEveryTown() {
+        IntStream.rangeClosed(2, 20)
+                .forEach(seed -> assertFoundAndEnded(CASES.get(2).getPayload(), seed));
+    }
+
+    /** In these towns, an end with a size of its own would spread to a calm district, fall short, or overshoot. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 16, 18})
+    void theEndOfAStormOverBaysGivesBackWhatItTook(int seed) {
+        assertFoundAndEnded(CASES.get(0).getPayload(), seed);
+    }
+
+    private static void assertFoundAndEnded(Case storm, int seed) {
+        Town town = calmTown(storm.kind, seed);
         assertThat(disturbed(town, _ -> true)).isZero();
         assertThat(town.sentinelReads).isLessThan(100);
 

@@ -87,9 +87,15 @@ class StuckSensorsTest {
     }
 
     private void upload(long endMillis, IntToDoubleFunction valueInRow) {
-        long[] times = LongStream.rangeClosed(-432, 0).map(row -> endMillis + row * 10 * MINUTE).toArray();
-        History history = History.ofSamples(times, IntStream.range(0, times.length).mapToDouble(valueInRow).toArray());
-        town.forecaster.uploadModel(0, Fitter.train(town.kind, List.of(history), Fitter.Effort.QUICK, 1).fitSensor(history));
+        long[] times = LongStream.rangeClosed(-432, 0)
+                .map(row -> endMillis + row * 10 * MINUTE)
+                .toArray();
+        History history = History.ofSamples(
+                times, IntStream.range(0, times.length).mapToDouble(valueInRow).toArray());
+        town.forecaster.uploadModel(
+                0,
+                Fitter.train(town.kind, List.of(history), Fitter.Effort.QUICK, 1)
+                        .fitSensor(history));
     }
 
     /** The history ends an hour before the last reading, or after it. */

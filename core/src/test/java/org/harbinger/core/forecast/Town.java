@@ -40,11 +40,16 @@ final class Town {
     long now = START;
     int sentinelReads;
 
-    private final SplittableRandom random = new SplittableRandom(1);
+    private final SplittableRandom random;
     private final double[] states;
     private final long[] movedMillis;
 
     Town(Kind kind, int size) {
+        this(kind, size, 1);
+    }
+
+    Town(Kind kind, int size, long seed) {
+        random = new SplittableRandom(seed);
         this.kind = kind;
         this.size = size;
         table = new SensorTable(size);

@@ -97,7 +97,9 @@ final class ReadingOrder {
         boolean mayBeOneSample = seen.source() == Source.PUSHED
                 ? known.source() == Source.STORED
                 : seen.source() == Source.STORED && (known.source() == Source.PUSHED || known.source() == Source.MIXED);
-        return mayBeOneSample && !known.disputed() && Precision.mayDifferByRounding(known.value(), (float) seen.value());
+        return mayBeOneSample
+                && !known.disputed()
+                && Precision.mayDifferByRounding(known.value(), (float) seen.value());
     }
 
     /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
