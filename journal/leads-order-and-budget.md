@@ -4,6 +4,10 @@
 |---|---|
 | A late answer backdates a small move. | It holds under cluster version 9: `ReadingOrderTest.aLateAnswerDoesNotBackdateASmallMove`. |
 | A leader can drop the entry that undates its shard. | True by the code, and not reproduced. `DateWatch` now keeps a finding until an entry has been proposed, and takes it back if that fails. It has no test of its own. |
+| Undating skips a sensor that is moving, or is being split off. | [Confirmed, and open](bugs/undating-skips-leavers.md) |
+| A step back hides part of a suspend. | [Confirmed, and open](bugs/errors-that-no-server-sees.md) |
+| A restart forgets a loss of track. | It held on a lone server whose machine stayed up, since the uptime shows the step: `ClockAcrossRestartTest.shouldNotForgetInARestartThatAStepBackHidASuspend`. Several servers, and systems without an uptime, were not run. |
+| A report under a given-up arm is dropped just after a push. | It holds: `ReadingOrderTest.aPassedReportFromJustAfterAPushIsNotDroppedInSilence`. |
 | A deleted gateway that is put again as paused is read through. | [Fixed](bugs/gateway-put-again-paused.md) |
 | A gateway that only pushed is not paused after a recovery. | [Fixed](bugs/first-address-not-paused.md) |
 | A registered sensor gets none of a backup's liabilities. | [Fixed](bugs/restore-forgets-arms-past.md#a-sensor-that-was-registered-first) |
@@ -13,8 +17,7 @@
 ## Not run
 
 - A watch showed an older reading than a search of the same millisecond.
-- Undating skips a sensor that is moving, or is being split off.
-- A gateway starts with its clock behind, a step hides part of a suspend, or a restart forgets a loss of track.
+- A gateway starts with its clock behind.
 - A CoAP message id recurs after a step of the gateway's clock.
 - A forced recovery gives a shard an older share of a device, and nobody pays for a report just after a move.
 - A change of a gateway's endpoint abandons an arm that never existed.

@@ -204,13 +204,17 @@ final class OneDock {
     }
 
     private Carried leave() {
+        Carried carried = freeze();
+        state = PushesTest.opened();
+        return carried;
+    }
+
+    Carried freeze() {
         Leaver.Builder leaver = Leaver.newBuilder().setId("s").setVersion(row.getVersion() + 1);
-        Carried carried = new Registrar(state, 0)
+        return new Registrar(state, 0)
                 .freeze(Freeze.newBuilder().addRows(leaver).build())
                 .getFirst()
                 .getCarried();
-        state = PushesTest.opened();
-        return carried;
     }
 
     void place(Carried carried) {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small cases of the order of readings. {@link TrueOrderTest} has random ones. */
 @Tag("fast")
@@ -206,6 +207,67 @@ class ReadingOrderTest {
         dock.push(12, dock.nowMillis - 100);
 
         assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    private void aStepOfTheClockTakesTheDateOfASensorThatIsLeaving(String stage, boolean pushWaits) {
+        dock.answer(dock.charge(pushWaits), 12);
+        dock.run(60_000);
+        dock.push(13, dock.nowMillis);
+        dock.run(600_000);
+        long seq = dock.state.table.seq(dock.slot());
+        Carried carried = stage.equals("sealed") ? null : dock.freeze();
+        if (stage.equals("sealed")) {
+            dock.state.writableToCell = dock.state.table.cell(dock.slot());
+        } else if (stage.equals("on its way")) {
+            dock.state = PushesTest.opened();
+        }
+
+        dock.stepClockBack(120_000);
+
+        if (stage.equals("on its way")) {
+            dock.place(carried);
+        } else {
+            assertThat(dock.state.table.seq(dock.slot()))
+                    .as("what its next owner has a copy of")
+                    .isEqualTo(seq);
+        }
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesAFrozenReading() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("frozen", false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesAFrozenWaitingPush() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("frozen", true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesASealedReading() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("sealed", false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesASealedWaitingPush() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("sealed", true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesAMovingReading() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("on its way", false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
+    void aStepUndatesAMovingWaitingPush() {
+        aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("on its way", true);
     }
 
     @Test

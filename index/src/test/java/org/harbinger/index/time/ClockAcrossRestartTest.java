@@ -76,6 +76,22 @@ class ClockAcrossRestartTest {
         assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
     }
 
+    /** It crashes before the shard has dropped its dates. */
+    @Test
+    void shouldNotForgetInARestartThatAStepBackHidASuspend() {
+        TestCluster cluster = withOneReading(1);
+        cluster.runSeconds(60);
+        cluster.machine("s0").suspend();
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-130));
+        cluster.runSeconds(120);
+        cluster.machine("s0").resume();
+        cluster.sim.runFor(Duration.ofMillis(1));
+
+        restart(cluster, 0, 0);
+
+        assertThat(age(cluster)).isEqualTo(Rows.NO_AGE);
+    }
+
     @Test
     void shouldNotOverstateAnAgeOnceAClockThatWasAheadIsPutRight() {
         TestCluster cluster = withOneReading(1);

@@ -1,0 +1,299 @@
+package org.harbinger.index.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** No server that answers has the true time, so only a gateway's clocks can show the error. Reads find 7. */
+@Tag("fast")
+class GatewayAsWitnessTest {
+    private static final Sensor DOCK = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
+    private static final Sensor UNREAD = new Sensor("u", TestCluster.KIND, "south", 51.51, -0.12, "", 0, 0, false);
+
+    private TestCluster cluster;
+
+    @ParameterizedTest
+    @CsvSource({"1, 0"})
+    void shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(int servers, int behindMillis) {
+        start(servers, -behindMillis);
+
+        assertReadOutlastsEarlierPush();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldKeepAReadOnAServerThatIsALittleBehind() {
+        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 900);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldKeepAReadOnAServerThatIsBehind() {
+        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 1_900);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldKeepAReadOnThreeThatAreBehind() {
+        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(3, 1_900);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with every clock of the cluster behind alike, it sees what a later push shows under true ones",
+            withExceptions = AssertionError.class)
+    void shouldLetNoEarlierPushReplaceAReadIfTheGatewayIsAsFarBehind() {
+        start(1, -1_900);
+        rebootGateway("north", -1_900);
+        cluster.runSeconds(15);
+
+        assertReadOutlastsEarlierPush();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0"})
+    void shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(int servers, int aheadMillis) {
+        start(servers, aheadMillis);
+        cluster.replyDelay = Duration.ofMillis(350);
+        var _ = cluster.startSearch("s0", TestCluster.verifying(DOCK));
+        cluster.sim.runFor(Duration.ofMillis(200));
+        assertThat(cluster.transmissions.get(DOCK.id())).hasSize(1);
+
+        push(DOCK, 0, cluster.sim.nowMillis());
+        cluster.runSeconds(1);
+
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldDoubtARacedReadOnAServerThatIsAhead() {
+        shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(1, 1_900);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldDoubtARacedReadOnThreeThatAreAhead() {
+        shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(3, 1_900);
+    }
+
+    private void shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(int aheadMillis) {
+        start(1, aheadMillis);
+        read();
+
+        push(DOCK, 0, cluster.sim.nowMillis());
+
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldHeedAPushAfterAReadThatIsDatedSecondsAhead() {
+        shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(4_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldHeedAPushAfterAReadThatIsDatedMinutesAhead() {
+        shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(120_000);
+    }
+
+    private void shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(boolean gatewayReturns) {
+        start(1, -120_000);
+        long takenMillis = cluster.sim.nowMillis() - 30_000;
+        read();
+        cluster.runSeconds(2);
+        cluster.gateway("north").losePower();
+        if (gatewayReturns) {
+            cluster.startGateway("north");
+        }
+        reboot(0, 120_000);
+
+        push(DOCK, 0, takenMillis);
+
+        assertThat(value()).isEqualTo(7);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldKeepAReadThroughAStepForwardIfItsGatewayIsDead() {
+        shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldKeepAReadThroughAStepForwardIfItsGatewayRebooted() {
+        shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3_600_000, 3_600_000})
+    void shouldTakeAPromptPushBesideAGatewayWhoseClockIsFarOff(int aheadMillis) {
+        start(3, 0);
+        rebootGateway("north", aheadMillis);
+        cluster.runSeconds(15);
+        read();
+        cluster.runSeconds(1);
+
+        push(DOCK, 20, cluster.sim.nowMillis());
+
+        assertThat(value()).isEqualTo(20);
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    /** Nothing is ever read through the gateway that stays up. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, true, true"})
+    void shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(
+            int servers, int backSeconds, boolean readHasAge, boolean pushHasAge) {
+        startWithAReadAndAPush(servers);
+
+        reboot(120, -1_000L * backSeconds);
+
+        assertThat(List.of(hasAge(DOCK), hasAge(UNREAD))).containsExactly(readHasAge, pushHasAge);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
+    void shouldLearnOfASmallStepFromAnotherGateway() {
+        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 4, false, true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
+    void shouldLearnOfAGreatStepFromAnotherGateway() {
+        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 60, false, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
+    void shouldLearnOfThreeServersStepFromAnotherGateway() {
+        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(3, 60, false, false);
+    }
+
+    /** In the last case the gateway's clock is the wrong one, and three servers outvote it. */
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0, true", "3, 0, 60, true"})
+    void shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(
+            int servers, int backSeconds, int gatewayAheadSeconds, boolean hasAge) {
+        startWithAReadAndAPush(servers);
+        List<String> all = cluster.running();
+        all.forEach(server -> cluster.machine(server).losePower());
+        rebootGateway("south", 1_000L * gatewayAheadSeconds);
+
+        boot(all, 120, -1_000L * backSeconds);
+
+        assertThat(hasAge(DOCK)).isEqualTo(hasAge);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
+    void shouldLearnOfALoneServersStepFromAWallClock() {
+        shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(1, 60, 0, false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0"})
+    void shouldLearnThatAStepBackHidPartOfASuspend(int backSeconds) {
+        startWithAReadAndAPush(1);
+        cluster.machine("s0").suspend();
+        cluster.machine("s0").clock().jump(Duration.ofSeconds(-backSeconds));
+        cluster.runSeconds(120);
+        cluster.machine("s0").resume();
+
+        cluster.runSeconds(3);
+
+        assertThat(hasAge(DOCK)).isEqualTo(backSeconds == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a gateway is a witness only after a start", withExceptions = AssertionError.class)
+    void shouldGiveNoAgeIfHalfOfASuspendWasHidden() {
+        shouldLearnThatAStepBackHidPartOfASuspend(60);
+    }
+
+    private void assertReadOutlastsEarlierPush() {
+        long takenMillis = cluster.sim.nowMillis() - 1;
+        read();
+        cluster.runSeconds(3);
+
+        push(DOCK, 0, takenMillis);
+
+        assertThat(value()).isEqualTo(7);
+    }
+
+    private void start(int servers, long aheadMillis) {
+        cluster = new TestCluster(1, servers);
+        reboot(0, aheadMillis);
+        cluster.await(cluster.registry().put(DOCK));
+    }
+
+    private void startWithAReadAndAPush(int servers) {
+        cluster = new TestCluster(1, servers);
+        cluster.await(cluster.registry().putAll(List.of(DOCK, UNREAD)));
+        cluster.settle();
+        read();
+        push(UNREAD, 25, cluster.sim.nowMillis());
+        cluster.runSeconds(2);
+        cluster.gateway("north").crash();
+    }
+
+    private void reboot(int offSeconds, long stepMillis) {
+        List<String> servers = cluster.running();
+        servers.forEach(server -> cluster.machine(server).losePower());
+        boot(servers, offSeconds, stepMillis);
+    }
+
+    private void boot(List<String> servers, int offSeconds, long stepMillis) {
+        cluster.runSeconds(offSeconds);
+        servers.forEach(server -> cluster.machine(server).clock().jump(Duration.ofMillis(stepMillis)));
+        servers.forEach(cluster::start);
+        cluster.runSeconds(20);
+    }
+
+    private void rebootGateway(String id, long stepMillis) {
+        cluster.gateway(id).losePower();
+        cluster.gateway(id).clock().jump(Duration.ofMillis(stepMillis));
+        cluster.startGateway(id);
+    }
+
+    private void read() {
+        assertThat(cluster.demand(DOCK).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    private void push(Sensor sensor, double value, long takenMillis) {
+        assertThat(cluster.await(
+                                cluster.registry().push(List.of(PushedReading.of(sensor.id(), value, takenMillis)), ""))
+                        .refused())
+                .isEmpty();
+    }
+
+    private double value() {
+        return cluster.await(cluster.registry().get(DOCK.id())).reading().value();
+    }
+
+    private boolean hasAge(Sensor sensor) {
+        return rowOf(sensor).ageSeconds(0) != Rows.NO_AGE;
+    }
+
+    private Rows rowOf(Sensor sensor) {
+        Rows rows = cluster.search(
+                        "s0",
+                        TestCluster.verifying(sensor).withThresholds(0.9, 0).withWaitMillis(0))
+                .rows();
+        assertThat(rows.size()).isOne();
+        return rows;
+    }
+}
