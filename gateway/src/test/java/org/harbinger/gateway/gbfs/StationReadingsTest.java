@@ -67,9 +67,15 @@ class StationReadingsTest {
 
         assertThat(statements(NOW, open(1, 4, NOW - 60) + "," + open(2, 5, NOW - 60) + "," + open(3, 5, NOW - 86_400)))
                 .containsExactly(
-                        PushedReading.of("1", 4, 1000 * (NOW - 60)).asOf(1000 * NOW),
-                        PushedReading.of("2", 5, 1000 * (NOW - 60)).asOf(1000 * NOW),
-                        PushedReading.of("3", 5, 1000 * (NOW - 86_400)).asOf(1000 * NOW));
+                        PushedReading.of("1", 4, 1000 * (NOW - 60))
+                                .asOf(1000 * NOW)
+                                .reopening(),
+                        PushedReading.of("2", 5, 1000 * (NOW - 60))
+                                .asOf(1000 * NOW)
+                                .reopening(),
+                        PushedReading.of("3", 5, 1000 * (NOW - 86_400))
+                                .asOf(1000 * NOW)
+                                .reopening());
         assertThat(read(NOW - 20, open(1, 5, NOW - 60)))
                 .as("an older copy from a cache")
                 .isEmpty();
@@ -174,6 +180,7 @@ class StationReadingsTest {
 
     private List<PushedReading> read(long updated, String stations) throws FeedException {
         return statements(updated, stations).stream()
+                .filter(reading -> reading.isOutOfService() || !Double.isNaN(reading.value()))
                 .map(reading -> reading.asOf(0))
                 .toList();
     }
