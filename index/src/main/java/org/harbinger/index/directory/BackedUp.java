@@ -161,9 +161,10 @@ public record BackedUp(
         return Point.newBuilder().setLat(sensor.lat()).setLon(sensor.lon()).build();
     }
 
-    /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */
+    /** Its model as an upload, which carries only its order besides. So it has no readings if anything here speaks against them, unless that order keeps it closed. */
     ByteString modelAlone(Kind kind) {
-        return misses > 0 || answeredOutOfService || modelOutdated
+        boolean staysClosed = answeredOutOfService && order.hasNewest() && order.hasOutOfServiceAt();
+        return !staysClosed && (misses > 0 || answeredOutOfService || modelOutdated)
                 ? ByteString.copyFrom(Habits.alone(kind, model.toByteArray()))
                 : model;
     }
