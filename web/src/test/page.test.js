@@ -234,6 +234,9 @@ describe("the map page", { timeout: 300_000 }, () => {
 
   it("works by keyboard on a phone's screen", async () => {
     await page.setViewportSize({ width: 360, height: 740 });
+    // The map takes its new size in the next frame, and ignores keys while it moves.
+    await page.evaluate(() => new Promise((done) => requestAnimationFrame(() => requestAnimationFrame(done))));
+    await page.waitForFunction(() => !document.querySelector(".leaflet-pan-anim, .leaflet-zoom-anim"));
     const lon = await page.inputValue("#lon");
     await page.locator("#map").press("ArrowRight");
     await page.waitForFunction(() => !document.querySelector(".leaflet-pan-anim"));
