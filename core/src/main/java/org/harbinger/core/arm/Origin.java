@@ -12,15 +12,8 @@ package org.harbinger.core.arm;
  * @param failedTries how many probes in a row have failed to end it, since it was no longer wanted
  * @param abandonedArms how many earlier arms could not be cancelled
  */
-public record Origin(
-        String gateway,
-        long endpoint,
-        long unplacedBoot,
-        int budget,
-        int failedTries,
-        int abandonedArms,
-        UnseenArm unseen) {
-    public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0, UnseenArm.NONE);
+public record Origin(String gateway, long endpoint, long unplacedBoot, int budget, int failedTries, int abandonedArms) {
+    public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0);
     public static final long ANY_BOOT = 2;
 
     /** Whether it tells of an arm that was sent, and not only of what is assumed of any sensor whose ledger was lost. */
@@ -34,32 +27,21 @@ public record Origin(
 
     public Origin sentBy(String sender, int forBudget) {
         return sender.equals(gateway)
-                ? new Origin(sender, endpoint, unplacedBoot, forBudget, 0, abandonedArms, unseen)
-                : new Origin(sender, 0, 0, forBudget, 0, abandonedArms, unseen);
+                ? new Origin(sender, endpoint, unplacedBoot, forBudget, 0, abandonedArms)
+                : new Origin(sender, 0, 0, forBudget, 0, abandonedArms);
     }
 
     public Origin at(long sendersEndpoint) {
-        return new Origin(gateway, sendersEndpoint, 0, budget, failedTries, abandonedArms, unseen);
+        return new Origin(gateway, sendersEndpoint, 0, budget, failedTries, abandonedArms);
     }
 
     /** The same, with an arm from {@code boot} if it shows none yet. */
     public Origin orUnplaced(long boot) {
-        return showsAnArm() ? this : new Origin(gateway, 0, boot, budget, failedTries, abandonedArms, unseen);
-    }
-
-    public Origin with(UnseenArm next) {
-        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries, abandonedArms, next);
-    }
-
-    /** The same, with an arm that no cancel can be shown to reach. */
-    public Origin doubted() {
-        return unplacedBoot != 0 && unplacedBoot != ANY_BOOT
-                ? with(UnseenArm.DUE)
-                : new Origin(gateway, endpoint, ANY_BOOT, budget, failedTries, abandonedArms, UnseenArm.COUNTED);
+        return showsAnArm() ? this : new Origin(gateway, 0, boot, budget, failedTries, abandonedArms);
     }
 
     public Origin afterFailedTry() {
-        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries + 1, abandonedArms, unseen);
+        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries + 1, abandonedArms);
     }
 
     public Origin cancelled() {
@@ -67,6 +49,6 @@ public record Origin(
     }
 
     public Origin abandoned() {
-        return new Origin("", 0, 0, 0, 0, abandonedArms + 1, unseen);
+        return new Origin("", 0, 0, 0, 0, abandonedArms + 1);
     }
 }
