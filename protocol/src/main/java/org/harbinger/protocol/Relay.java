@@ -230,6 +230,9 @@ public final class Relay implements Receiver {
         Report.Builder report = Report.newBuilder();
         if (request.getGateway().equals(gateway)) {
             offered += request.getProbesCount();
+            if (request.getWallMs() > 0) {
+                radio.noteServersTime(request.getWallMs());
+            }
             if (request.getReadsPerS() > 0) {
                 airtime.limitTo(request.getReadsPerS());
             }
@@ -386,6 +389,7 @@ public final class Relay implements Receiver {
                 .setGateway(gateway)
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
+.setWallMs(clock.wallMillis())
                 .setSettledMs(settle(nowMillis))
                 .setOffered(offered)
                 .setReportsHeard(reportsHeard)

@@ -81,8 +81,8 @@ public final class Split {
                                 .addAllServers(child.getMembersList())));
     }
 
-    public static Command.Builder activate(long parentChange) {
-        return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(parentChange));
+    public static Command.Builder activate(Applied dropped) {
+        return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(dropped.getInfo().getChange()).setParentSteps(dropped.getSteps()));
     }
 
     static boolean isUnfinished(@Nullable GroupEntry group) {
@@ -139,7 +139,7 @@ public final class Split {
                         MOST_POLLS))
                 .thenCompose(_ -> shards.submit(parent, drop(child)))
                 .thenCompose(dropped ->
-                        shards.submit(child.getId(), activate(dropped.getInfo().getChange())))
+                        shards.submit(child.getId(), activate(dropped)))
                 .thenCompose(active -> metadata.edit(seen -> handOver(seen, child.getId()))
                         .thenApply(topology -> {
                             LOG.info(

@@ -153,11 +153,7 @@ final class ContactPipeline {
         for (int i = earlierCloses; i < nextEntry.getClosesCount(); i++) {
             nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
         }
-        if (nextEntry.getClosesCount() > earlierCloses) {
-            logClock(report, nextEntry.getCloses(earlierCloses).getId(), arrivedWallMillis);
-        }
-        dates.hear(report, arrivedWallMillis);
-        link.askedWallMillis(report).ifPresent(asked -> dates.pace(clockIn(report, asked, arrivedWallMillis)));
+        dates.gateways().hear(state, link, report, arrivedWallMillis);
         for (Outcome crossing : report.getCrossingsList()) {
             if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
                     && nextEntry.getCrossingsCount() < MOST_CROSSINGS
@@ -179,24 +175,6 @@ final class ContactPipeline {
     boolean hasJustAnswered(int slot) {
         SensorTable table = state.contents().table();
         return table.fullAtMillis(slot) > tickMillis && rests.includes(table.id(slot));
-    }
-
-    /** The report holds the outcome of this sensor's charge, and so was made after that. */
-    private void logClock(Report report, String id, long arrivedWallMillis) {
-        OpenCharge charge = state.openCharges().get(id);
-        if (charge != null && !charge.getSuperseded()) {
-            nextEntry.setGatewayClock(clockIn(report, charge.getChargedAtMs(), arrivedWallMillis));
-        }
-    }
-
-    private static GatewayClock clockIn(Report report, long askedWallMillis, long arrivedWallMillis) {
-        return GatewayClock.newBuilder()
-                .setBootId(report.getBootId())
-                .setClockMs(report.getClockMs())
-                .setSleptMs(report.getSleptMs())
-                .setWallMs(askedWallMillis)
-                .setHeardMs(arrivedWallMillis)
-                .build();
     }
 
     boolean isFull() {

@@ -13,21 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Tells a leader when its shard's dates would make evidence too young: they are from a clock that was ahead, another server's or its
  * own before it went back, or its own may have missed a suspend.
- *
- * <p>A reboot leaves servers no record of the time that has passed. A gateway that stayed up has one, in its monotonic clock.
  */
-final class DateWatch {
+final class DateWatch implements GatewayWitnesses.Steps {
     /** More than civil time slews between two looks. */
     private static final long SLEW_MILLIS = 10;
-
-    /** A server that has held the shard for longer has kept time itself, so a faulty gateway cannot cost the shard its dates. */
-    private static final long JUST_STARTED_NANOS = 900_000_000_000L;
-
-    /** A smaller gain is slewed, or is the difference between two leaders. */
-    private static final long LEAST_STEP_MILLIS = 2_000;
-
-    /** A gateway that is silent for so long gives way to another as the measure of gains. */
-    private static final long PACER_SILENCE_NANOS = 30_000_000_000L;
 
     private final ServerClock clock;
     /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
@@ -36,15 +25,7 @@ final class DateWatch {
     /** The latest date that earlier leaders gave. */
     private final long inheritedMillis;
 
-    private final long inheritedUndatedMillis;
-
-    /** What an earlier leader logged, until that gateway has been heard. */
-    private @Nullable GatewayClock witness;
-
-    /** The last reading of the gateway's clock against which a step forward shows. */
-    private GatewayClock pacer;
-
-    private long pacerHeardNanos;
+    private final GatewayWitnesses gateways;
 
     /** What has been found, and is not yet known to be in the log. */
     private final Contacts.Builder unsaved = Contacts.newBuilder();
@@ -55,53 +36,23 @@ final class DateWatch {
 
     DateWatch(ServerClock clock, ShardState state) {
         this.clock = clock;
-        this.pacer = state.time().getGatewayClock();
-        this.pacerHeardNanos = clock.monotonicNanos();
         this.inheritedMillis = Misdating.latestMillis(state);
-        this.inheritedUndatedMillis = state.time().getUndatedAtMs();
-        boolean justStarted = clock.monotonicNanos() - state.heldSinceNanos() < JUST_STARTED_NANOS;
-        this.witness =
-                justStarted && state.time().hasGatewayClock() ? state.time().getGatewayClock() : null;
+        this.gateways = new GatewayWitnesses(clock, state, this);
     }
 
-    /** Any delay makes the cluster's time seem to have advanced further, so none can raise a false alarm. */
-    void hear(Report report, long arrivedMillis) {
-        GatewayClock logged = witness;
-        if (logged != null && logged.getBootId() == report.getBootId() && clock.isCompared()) {
-            witness = null;
-            double passedMillis = ((double) report.getClockMs() - (double) logged.getClockMs()) * (1 - Transit.DRIFT);
-            witnessedStepBack = (double) (arrivedMillis - logged.getWallMs() + EvidenceAge.SKEW_MILLIS) < passedMillis;
-        }
+    GatewayWitnesses gateways() {
+        return gateways;
     }
 
-    /**
-     * Looks for a step forward. Only a gain that no delay explains counts, and then at the most that it may be.
-     *
-     * @param now of a report that was made between its {@code wall_ms} and its {@code heard_ms}
-     */
-    void pace(GatewayClock now) {
-        boolean same = pacer.getBootId() == now.getBootId();
-        boolean hasPacer = pacer.getHeardMs() != 0;
-        if (!clock.isCompared()
-                || clock.isInDoubt()
-                || now.getWallMs() > now.getHeardMs() + SLEW_MILLIS
-                || (hasPacer && !same && clock.monotonicNanos() - pacerHeardNanos < PACER_SILENCE_NANOS)) {
-            return;
-        }
-        double passedMillis = countedMillis(now) - countedMillis(pacer);
-        double leastGainMillis = (double) (now.getWallMs() - pacer.getHeardMs()) - passedMillis * (1 + Transit.DRIFT);
-        if (hasPacer && same && passedMillis >= 0 && leastGainMillis > LEAST_STEP_MILLIS) {
-            long gainMillis = now.getHeardMs() - pacer.getWallMs() - (long) (passedMillis * (1 - Transit.DRIFT));
-            unsaved.setGainedMs(unsaved.getGainedMs() + gainMillis);
-        } else if (hasPacer && same && now.getHeardMs() - now.getWallMs() > LEAST_STEP_MILLIS) {
-            return; // A step may lie between the request and this report, so the next must show it.
-        }
-        pacer = now;
-        pacerHeardNanos = clock.monotonicNanos();
+    @Override
+    public void back(boolean small) {
+        witnessedStepBack = true;
+        undate(small);
     }
 
-    private static double countedMillis(GatewayClock reading) {
-        return (double) reading.getClockMs() + (double) reading.getSleptMs();
+    @Override
+    public void forward(long mostMillis) {
+        unsaved.setGainedMs(unsaved.getGainedMs() + mostMillis);
     }
 
     /** Call it about once a second. Says whether it found that dates must be dropped. */
@@ -114,8 +65,11 @@ final class DateWatch {
         }
         if (great || lostTrack) {
             undate(!great);
+            gateways.forgetReadings();
         }
-        return great || lostTrack;
+        boolean found = great || lostTrack || witnessedStepBack;
+        witnessedStepBack = false;
+        return found;
     }
 
     private void undate(boolean sparesPushes) {
@@ -129,7 +83,7 @@ final class DateWatch {
 
     /** Moves what has been found into an entry. */
     void addFindingsTo(Contacts.Builder entry) {
-        entry.mergeFrom(unsaved.build());
+        entry.mergeFrom(unsaved.build()).addAllGatewayClocks(gateways.takeUnlogged());
         unsaved.clear();
     }
 
@@ -157,9 +111,7 @@ final class DateWatch {
         } else if (datedLeadMillis > leadMillis) {
             datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
         }
-        witnessedStepBack &= state.time().getUndatedAtMs() == inheritedUndatedMillis;
         return wentBack
-                || witnessedStepBack
                 || missedStepBack(state)
                 || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
     }

@@ -297,6 +297,7 @@ final class GatewayLink {
         }
         sentNonce = nonces.incrementAndGet() * MARKS + mark;
         sentWallMillis = clock.wallMillis();
+        request.setWallMs(clock.givesAges() ? sentWallMillis : 0);
         port.send(
                 gateway.address(),
                 request.setSender(sender).setNonce(sentNonce).setGateway(id).build());

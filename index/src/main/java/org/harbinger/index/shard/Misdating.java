@@ -1,5 +1,8 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.index.shard.wire.ShardTime;
+import org.harbinger.index.shard.wire.ClockSteps;
+import org.harbinger.index.shard.wire.Carried;
 import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
@@ -13,6 +16,9 @@ import org.harbinger.index.shard.Observation.Source;
  * its last reading is dated by its history, and stays as it is.
  */
 public final class Misdating {
+    /** A sensor that arrives later than this after a step was not on its way then. */
+    private static final long LONGEST_MOVE_MILLIS = 900_000;
+
     private Misdating() {}
 
     /** Whether a server has dated any observation later than clocks may differ. It scans the shard only if one may have. */
@@ -48,39 +54,81 @@ public final class Misdating {
         long undatedMillis = state.time.getUndatedAtMs();
         return state.saferRules
                 && state.heldSinceNanos - sinceNanos <= 0
-                && (undatedMillis < sinceMillis - EvidenceAge.SKEW_MILLIS
-                        || undatedMillis > nowMillis + EvidenceAge.SKEW_MILLIS);
+                && isOutside(undatedMillis, sinceMillis, nowMillis);
     }
 
     /** The cluster's time has stepped forward. Earlier dates make evidence too old, which is safe, but not for its order. */
     static void allowForGain(ShardState state, long gainedMillis) {
-        state.time = state.time.toBuilder().clearGatewayClock().build();
+        ShardTime.Builder time = state.time.toBuilder();
+        time.getStepsBuilder().setGainedMs(state.time.getSteps().getGainedMs() + gainedMillis);
+        state.time = time.build();
+        GatewayClocks.noteStep(state);
         IntStream.range(0, state.table.slots())
-                .filter(state::owns)
+                .filter(state.table::isLive)
                 .forEach(slot -> ReadingOrder.allowForGain(state, slot, gainedMillis));
     }
 
     /** shard.proto explains {@code sparesPushes}. */
     static void undate(ShardState state, boolean sparesPushes) {
-        state.time = state.time.toBuilder()
-                .setUndatedAtMs(state.time.getWallMs())
-                .clearGatewayClock()
-                .build();
-        IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
-            boolean spared = sparesPushes && restsOnPush(state, slot);
-            boolean restsOnReading = !spared && restsOnReading(state, slot);
-            state.unvouch(slot);
-            if (state.saferRules && !spared) {
-                keepOrder(state, slot);
-            }
-            state.arms.set(slot, null);
-            state.openCharges.computeIfPresent(
-                    state.table.id(slot),
-                    (_, open) -> open.toBuilder().setSuperseded(true).build());
-            if (restsOnReading) {
-                state.keepOnlyHabits(slot);
-            }
-        });
+        if (state.saferRules) {
+            ClockSteps steps = state.time.getSteps();
+            state.time = state.time.toBuilder()
+                    .setUndatedAtMs(state.time.getWallMs())
+                    .setSparedPushes(sparesPushes)
+                    .setSteps(steps.toBuilder().setBack(steps.getBack() + 1).setFarBack(steps.getFarBack() + (sparesPushes ? 0 : 1)))
+                    .build();
+            GatewayClocks.noteStep(state);
+        }
+        IntStream.range(0, state.table.slots())
+                .filter(state.saferRules ? state.table::isLive : state::owns)
+                .forEach(slot -> undate(state, slot, sparesPushes));
+    }
+
+    /** For a split's child, whose image may be from before the parent's last steps. */
+    static void catchUp(ShardState child, ClockSteps parents) {
+        ClockSteps own = child.time.getSteps();
+        if (parents.getBack() > own.getBack() || parents.getFarBack() > own.getFarBack()) {
+            undate(child, parents.getFarBack() <= own.getFarBack());
+        }
+        if (parents.getGainedMs() > own.getGainedMs()) {
+            allowForGain(child, parents.getGainedMs() - own.getGainedMs());
+        }
+    }
+
+    /** For a sensor that has arrived. It may have left its last shard before that allowed for the step that this one has. */
+    static void catchUp(ShardState state, int slot, Carried carried, long nowMillis) {
+        long undatedMillis = state.time.getUndatedAtMs();
+        if (carried.hasUndatedAtMs()
+                && undatedMillis != 0
+                && nowMillis - undatedMillis < LONGEST_MOVE_MILLIS
+                && isOutside(carried.getUndatedAtMs(), undatedMillis, nowMillis)) {
+            undate(state, slot, state.time.getSparedPushes());
+        }
+    }
+
+    private static boolean isOutside(long millis, long fromMillis, long toMillis) {
+        return millis < fromMillis - EvidenceAge.SKEW_MILLIS || millis > toMillis + EvidenceAge.SKEW_MILLIS;
+    }
+
+    private static void undate(ShardState state, int slot, boolean sparesPushes) {
+        boolean spared = sparesPushes && restsOnPush(state, slot);
+        boolean restsOnReading = !spared && restsOnReading(state, slot);
+        state.unvouch(slot);
+        if (!spared && !state.owns(slot) && state.pushNumbers.isWaiting(slot)) {
+            // Only its next owner may give out a number.
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+            ReadingOrder.undate(state, slot);
+            restsOnReading = false;
+        } else if (state.saferRules && !spared) {
+            keepOrder(state, slot);
+        }
+        state.arms.set(slot, null);
+        state.openCharges.computeIfPresent(
+                state.table.id(slot),
+                (_, open) -> open.toBuilder().setSuperseded(true).build());
+        if (restsOnReading) {
+            state.keepOnlyHabits(slot);
+        }
     }
 
     private static boolean restsOnPush(ShardState state, int slot) {

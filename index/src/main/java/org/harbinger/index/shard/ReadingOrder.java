@@ -43,7 +43,7 @@ final class ReadingOrder {
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
         NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
-        Order order = known == null || askedSince ? Order.LATER : compare(state, seen, known);
+        Order order = known == null || askedSince ? Order.LATER : compare(state, slot, seen, known);
         float value = (float) seen.value();
         if (known != null && order == Order.DISPUTED && isRoundedCopy(seen, known)) {
             // The push's figure is kept, since its repeats are compared with it.
@@ -80,7 +80,10 @@ final class ReadingOrder {
         return seen.source() == Source.HISTORY && saidNothing ? Source.ONLY_HISTORY : seen.source();
     }
 
-    private static Order compare(ShardState state, Observation seen, NewestObservation known) {
+    private static Order compare(ShardState state, int slot, Observation seen, NewestObservation known) {
+        if (!known.says(seen.value()) && gatewayDisputesOrder(state, slot, seen, known)) {
+            return Order.DISPUTED;
+        }
         if (followsInItsChannel(seen, known) || precedes(known.when(), seen.when())) {
             return Order.LATER;
         }
@@ -110,6 +113,24 @@ final class ReadingOrder {
         return seen.source() == Source.PUSHED
                 && !known.source().isHistory()
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
+    }
+
+    /**
+     * Whether a push is on the other side of a read or report by the gateway's wall clock, which is far from the cluster's. A time
+     * of that clock counts only once it has come here, so one that is ahead disputes no push that arrives promptly.
+     */
+    private static boolean gatewayDisputesOrder(ShardState state, int slot, Observation seen, NewestObservation known) {
+        boolean datedByServer = known.source().hasNumber() || known.source() == Source.MIXED;
+        if (seen.source() != Source.PUSHED || !datedByServer || !known.when().isDated()) {
+            return false;
+        }
+        long leadMillis = GatewayClocks.leadMillis(state, slot);
+        long earliestMillis = known.when().earliestMillis() + Math.min(0, leadMillis);
+        long latestMillis = known.when().latestMillis() + Math.max(0, leadMillis);
+        return !GatewayClocks.isSmall(leadMillis)
+                && (leadMillis < 0 || latestMillis <= seen.heardMillis())
+                && earliestMillis < seen.when().latestMillis()
+                && seen.when().earliestMillis() < latestMillis;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */

@@ -195,7 +195,7 @@ public final class Readings {
         return observation(
                 measured ? Source.MEASURED_ON_REQUEST : Source.STORED,
                 close,
-                byLeadersClock(state, dateMillis, heardMillis - leastAgeMillis),
+                byAnyClock(state, slot, dateMillis, heardMillis - leastAgeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
@@ -207,15 +207,17 @@ public final class Readings {
         return observation(
                 source,
                 report,
-                byLeadersClock(state, dateMillis, madeMillis),
+                byAnyClock(state, slot, dateMillis, madeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
 
-    /** Either the leader or the other servers may have the time that pushes are dated by, so the interval covers both. */
-    private static TimeInterval byLeadersClock(ShardState state, long earliestMillis, long latestMillis) {
+    /** The leader, the other servers or the gateway may have the time that pushes are dated by, so the interval covers all. */
+    private static TimeInterval byAnyClock(ShardState state, int slot, long earliestMillis, long latestMillis) {
         ClockError error = state.time.getClockError();
-        return new TimeInterval(earliestMillis - error.getAheadMs(), latestMillis + error.getBehindMs());
+        long leadMillis = GatewayClocks.leadMillis(state, slot);
+        long smallMillis = GatewayClocks.isSmall(leadMillis) ? leadMillis : 0;
+        return new TimeInterval(earliestMillis - Math.max(error.getAheadMs(), -smallMillis), latestMillis + Math.max(error.getBehindMs(), smallMillis));
     }
 
     /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */

@@ -149,6 +149,11 @@ public final class ServerClock implements Clock {
         return disputed || !(compared || firstAnswerAgreed);
     }
 
+    /** Whether its time rests on wall clocks that have been through a reboot, and no majority of several servers keeps it. */
+    public boolean isUnproven() {
+        return !judged.time.confirmed() && !carried.isUnbroken();
+    }
+
     /** The last one that this process has seen. */
     public @Nullable StepBack stepBack() {
         return stepBack;

@@ -8,6 +8,7 @@ import org.harbinger.api.Label;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -25,29 +26,11 @@ class GatewayAsWitnessTest {
     private TestCluster cluster;
 
     @ParameterizedTest
-    @CsvSource({"1, 0"})
+    @CsvSource({"1, 0", "1, 900", "1, 1900", "3, 1900"})
     void shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(int servers, int behindMillis) {
         start(servers, -behindMillis);
 
         assertReadOutlastsEarlierPush();
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldKeepAReadOnAServerThatIsALittleBehind() {
-        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 900);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldKeepAReadOnAServerThatIsBehind() {
-        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 1_900);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldKeepAReadOnThreeThatAreBehind() {
-        shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(3, 1_900);
     }
 
     @Test
@@ -63,7 +46,7 @@ class GatewayAsWitnessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0"})
+    @CsvSource({"1, 0", "1, 1900", "3, 1900"})
     void shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(int servers, int aheadMillis) {
         start(servers, aheadMillis);
         cluster.replyDelay = Duration.ofMillis(350);
@@ -77,19 +60,9 @@ class GatewayAsWitnessTest {
         assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
     }
 
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldDoubtARacedReadOnAServerThatIsAhead() {
-        shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(1, 1_900);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldDoubtARacedReadOnThreeThatAreAhead() {
-        shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(3, 1_900);
-    }
-
-    private void shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(int aheadMillis) {
+    @ParameterizedTest
+    @ValueSource(ints = {4_000, 120_000})
+    void shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(int aheadMillis) {
         start(1, aheadMillis);
         read();
 
@@ -98,19 +71,9 @@ class GatewayAsWitnessTest {
         assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
     }
 
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldHeedAPushAfterAReadThatIsDatedSecondsAhead() {
-        shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(4_000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldHeedAPushAfterAReadThatIsDatedMinutesAhead() {
-        shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(120_000);
-    }
-
-    private void shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(boolean gatewayReturns) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(boolean gatewayReturns) {
         start(1, -120_000);
         long takenMillis = cluster.sim.nowMillis() - 30_000;
         read();
@@ -124,18 +87,6 @@ class GatewayAsWitnessTest {
         push(DOCK, 0, takenMillis);
 
         assertThat(value()).isEqualTo(7);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldKeepAReadThroughAStepForwardIfItsGatewayIsDead() {
-        shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(false);
-    }
-
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldKeepAReadThroughAStepForwardIfItsGatewayRebooted() {
-        shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(true);
     }
 
     @ParameterizedTest
@@ -155,9 +106,8 @@ class GatewayAsWitnessTest {
 
     /** Nothing is ever read through the gateway that stays up. */
     @ParameterizedTest
-    @CsvSource({"1, 0, true, true"})
-    void shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(
-            int servers, int backSeconds, boolean readHasAge, boolean pushHasAge) {
+    @CsvSource({"1, 0, true, true", "1, 4, false, true", "1, 60, false, false", "3, 60, false, false"})
+    void shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(int servers, int backSeconds, boolean readHasAge, boolean pushHasAge) {
         startWithAReadAndAPush(servers);
 
         reboot(120, -1_000L * backSeconds);
@@ -165,29 +115,10 @@ class GatewayAsWitnessTest {
         assertThat(List.of(hasAge(DOCK), hasAge(UNREAD))).containsExactly(readHasAge, pushHasAge);
     }
 
-    @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
-    void shouldLearnOfASmallStepFromAnotherGateway() {
-        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 4, false, true);
-    }
-
-    @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
-    void shouldLearnOfAGreatStepFromAnotherGateway() {
-        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 60, false, false);
-    }
-
-    @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
-    void shouldLearnOfThreeServersStepFromAnotherGateway() {
-        shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(3, 60, false, false);
-    }
-
     /** In the last case the gateway's clock is the wrong one, and three servers outvote it. */
     @ParameterizedTest
-    @CsvSource({"1, 0, 0, true", "3, 0, 60, true"})
-    void shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(
-            int servers, int backSeconds, int gatewayAheadSeconds, boolean hasAge) {
+    @CsvSource({"1, 0, 0, true", "1, 60, 0, false", "3, 0, 60, true"})
+    void shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(int servers, int backSeconds, int gatewayAheadSeconds, boolean hasAge) {
         startWithAReadAndAPush(servers);
         List<String> all = cluster.running();
         all.forEach(server -> cluster.machine(server).losePower());
@@ -198,14 +129,24 @@ class GatewayAsWitnessTest {
         assertThat(hasAge(DOCK)).isEqualTo(hasAge);
     }
 
-    @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
-    void shouldLearnOfALoneServersStepFromAWallClock() {
-        shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(1, 60, 0, false);
+    /** Three servers of seven return from a power cut, and hold the shard. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void shouldGiveNoAgeByAGuessThatAGatewayContradicts(int backSeconds) {
+        startWithAReadAndAPush(7);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        rebootGateway("south", 0);
+
+        boot(List.of("s0", "s1", "s2"), 120, -1_000L * backSeconds);
+        cluster.runSeconds(70);
+        MetadataWaits.goOn(cluster);
+        cluster.runSeconds(15);
+
+        assertThat(hasAge(DOCK)).isEqualTo(backSeconds == 0);
     }
 
     @ParameterizedTest
-    @CsvSource({"0"})
+    @ValueSource(ints = {0, 60})
     void shouldLearnThatAStepBackHidPartOfASuspend(int backSeconds) {
         startWithAReadAndAPush(1);
         cluster.machine("s0").suspend();
@@ -216,12 +157,6 @@ class GatewayAsWitnessTest {
         cluster.runSeconds(3);
 
         assertThat(hasAge(DOCK)).isEqualTo(backSeconds == 0);
-    }
-
-    @Test
-    @ExpectedToFail(value = "a gateway is a witness only after a start", withExceptions = AssertionError.class)
-    void shouldGiveNoAgeIfHalfOfASuspendWasHidden() {
-        shouldLearnThatAStepBackHidPartOfASuspend(60);
     }
 
     private void assertReadOutlastsEarlierPush() {
@@ -274,10 +209,7 @@ class GatewayAsWitnessTest {
     }
 
     private void push(Sensor sensor, double value, long takenMillis) {
-        assertThat(cluster.await(
-                                cluster.registry().push(List.of(PushedReading.of(sensor.id(), value, takenMillis)), ""))
-                        .refused())
-                .isEmpty();
+        assertThat(cluster.await(cluster.registry().push(List.of(PushedReading.of(sensor.id(), value, takenMillis)), "")).refused()).isEmpty();
     }
 
     private double value() {
@@ -289,10 +221,7 @@ class GatewayAsWitnessTest {
     }
 
     private Rows rowOf(Sensor sensor) {
-        Rows rows = cluster.search(
-                        "s0",
-                        TestCluster.verifying(sensor).withThresholds(0.9, 0).withWaitMillis(0))
-                .rows();
+        Rows rows = cluster.search("s0", TestCluster.verifying(sensor).withThresholds(0.9, 0).withWaitMillis(0)).rows();
         assertThat(rows.size()).isOne();
         return rows;
     }
