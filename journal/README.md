@@ -204,7 +204,9 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [final-burn](final-burn.md): The random fault test before 0.3.0, with what each failed seed was traced to.
 - [checking-0.3.0-and-its-fixes](checking-0.3.0-and-its-fixes.md): Three checks of 0.3.0 and seven of its first fixes: what they found, what held, which tests changed, and what is untried.
 - [checking-the-second-fixes](checking-the-second-fixes.md): Three checks of the first fixes and five of the second: finds, real hours, replays and changed tests.
-- What was run for each lead: [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
+- [checking-the-third-fixes](checking-the-third-fixes.md): Three more checks, two replays, and fixes that are not applied.
+- [contradictions](contradictions.md): What became of fourteen pairs of pages that disagreed.
+- What was run for each lead: [histories](leads-histories.md), [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
 
 ## Figures of releases
 
