@@ -36,8 +36,8 @@ We ran each test's own code on other seeds.
 |---|---|---|---|
 | `UnequalServersTest` | 11 of 16 failed on six servers, and none of 16 on five. | The test was wrong. A directory partition moves as the cluster forms, and rests for five minutes. That rest ends 63 s into the time in which the test allowed no move. In the first round after it, the partition goes from a server with a burden of 20.3 to one with 17.9, where the tolerance is 1.7. The small server has no part in it, and nor has the machine's load. | Replaced. That move is allowed between large servers, and then nothing at all may change for 330 s more. Seed 2, which makes the move, runs beside seed 1. |
 | `LongGatewayOutageTest` | 10 of 10 pass, at 0.87 to 1.09 times the usual reads, with a mean of 0.97. The limit is 1.25. | With no outage, three hours' reads range from 4.6 to 7.8 a dock-hour. So the ratio has a spread of 0.08, and the outage has no effect that ten seeds show. | Unchanged. The limit is 3.5 spreads away. We did not reproduce [the 1.39 of older code](sharing-packets.md). |
-| `SavingTest`, the eight hours | Of towns 5 to 10, two fail, with 0.58% false matches for 0.57%, and 0.49% for 0.48%. | Not traced. Both miss by about 2%, which suggests that the controller's margin is too small for eight hours. | **Still passes by its seed.** |
-| `StormTest`, the first case | Of 20 towns, docks and rivers pass in all. Air exceeds 800 sentinel reads in 3, with up to 1,157. **Bays fail in 8.** | For air, see [the slope that was a step](bugs/young-shard-forgets-storm.md). Of the bays, three have a bias of 0.06 to 0.11, four have 500 bays disturbed where none may be, and one finds too little of the storm. Those are the forecaster's faults, and were not traced. | **Still passes by its seed.** |
+| `SavingTest`, the eight hours | Of towns 5 to 10, two fail, with 0.58% false matches for 0.57%, and 0.49% for 0.48%. | Not traced. Both miss by about 2%, which suggests that the controller's margin is too small for eight hours. | Towns 6 to 10 all passed in one later run. The margin has not changed, so that may be luck. |
+| `StormTest`, the first case | Of 20 towns, docks and rivers pass in all. Air exceeds 800 sentinel reads in 3, with up to 1,157. **Bays fail in 8.** | For air, see [the slope that was a step](bugs/young-shard-forgets-storm.md). Of the bays, three have a bias of 0.06 to 0.11, four have 500 bays disturbed where none may be, and one finds too little of the storm. Those are the forecaster's faults, and were [traced later](bugs/storm-over-bays-ends-wrongly.md). | Partly fixed. The other towns are expected failures. |
 | `RisingRiversTest` | Not run | It already judges twelve seeds. | Unchanged |
 | `TrialTest`, `HeldUpLimitsTest` | Not run | Both run on real time. | Still not traced |
 

@@ -11,3 +11,4 @@ Independent checks had found these by reading. None of the fixes has a known cos
 | The controller stays busy if a task throws. | A throw now counts as the task's failure. | None, since we know of no input that makes one throw |
 | Copying from a full disk waits if logs differ over 4 MB past the commit index. | [Fixed](bugs/full-disk-among-three.md) | `LongestLogOnBadDiskTest` |
 | A small move to another shard with a lower capacity loses a waiting push. | It does not, since [an earlier fix](bugs/smaller-dock-loses-waiting-push.md). | `ReadingOrderTest.aWaitingPushOutlastsAReadingThatTurnsImpossible` |
+| A server is ready before it has caught up. | In one simulated case, its answer was complete and had every sensor that it had missed. | `ReadyBeforeCaughtUpTest` |

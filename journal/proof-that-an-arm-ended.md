@@ -45,7 +45,7 @@ Remembering message ids, as the CoAP standard asks, looked like the whole cure f
 
 ## What is still not seen
 
-- A sensor that got `reports` and an arm after its last backup, if its gateway's endpoint has changed too.
+- A sensor that got `reports` and an arm after its last backup, if its gateway's endpoint has changed too. [A reserve now keeps it within 30](unseen-arms.md).
 - Several arms that were abandoned since the backup count as one.
 - An address translator that changes its mapping under an arm.
 

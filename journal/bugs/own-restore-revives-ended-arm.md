@@ -10,4 +10,4 @@
 
 **Test.** `ArmReserveTest.aClustersOwnBackupRevivesNoArmThatHasEnded`.
 
-**Left.** A cluster that has had a forced recovery still inherits and doubts the arm, since it may have lost the record. A backup does not say whether it was taken after the recovery.
+**After a forced recovery** it still happened, until [each sensor recorded whether its history was lost](../unseen-arms.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Such a sensor loses 5 reads an hour, like one that the restore adds. If the same backup is restored again once that arm is off the record, it loses 5 more.
 
-**Left.** Nothing is doubted if the new cluster has itself armed the sensor before the restore, or if the backup shows no arm. Neither was run.
+[One rule for unseen arms](../unseen-arms.md) has since replaced this fix. It charges nothing for a repeat, and also covers a sensor that the new cluster has armed, or whose backup shows no arm.

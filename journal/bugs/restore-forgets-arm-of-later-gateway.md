@@ -13,4 +13,4 @@ Doubting only in clusters with a second gateway would miss one that was added af
 
 **Cost.** Each restore into a new cluster takes 5 reads an hour for good from every sensor with `reports`. After three, it is not armed again.
 
-**Left.** A forced recovery that loses a change of gateway, and a backup that names a boot in place of an endpoint, still trust the record. Neither was run.
+[One rule for unseen arms](../unseen-arms.md) has since replaced `doubtEndpoint`, and covers forced recoveries too.

@@ -17,6 +17,8 @@
 Once the dead server has been dropped, a follower stores that the change is settled. Its answers to empty heartbeats wait for that fsync. The leader sent pulses only while entries were under way, so it took its only follower for silent.
 It now sends a pulse to any follower that has been silent for two ticks.
 
+**What remains.** If two disks of three are slow while the third server returns, `status` shows a group without a leader. That has not been traced, and `shouldMoveNoLeadWhoseElectionNeedsASlowDisk` is expected to fail. No test yet shows that `canBeElectedQuickly` is needed.
+
 **Cost.** One more small message each tick to a silent member, until that is dropped.
 
 **Tests.** `SlowVoteTest`, `SlowDiskLeadersTest.shouldKeepEachLeaderWhileTheDeadServerIsDropped` and `lab/bugs/replication/slow_disk_beside_dead_server.py`.

@@ -118,6 +118,12 @@ class DeviceRadioTest {
                 .isEqualTo(Reply.fresh(5));
     }
 
+    @Test
+    void aCoapContinueIsNoReading() throws Exception {
+        assertThat(readCoapByte('5', CoAP.ResponseCode.CONTINUE, _ -> {}))
+                .isEqualTo(Reply.unusable("the reply has the CoAP code 2.31"));
+    }
+
     private static Option option(int number) {
         return new OpaqueOptionDefinition(number, "test").create(new byte[] {1});
     }
@@ -127,6 +133,10 @@ class DeviceRadioTest {
     }
 
     private Reply readCoapByte(char payload, Consumer<OptionSet> options) throws Exception {
+        return readCoapByte(payload, CoAP.ResponseCode.CONTENT, options);
+    }
+
+    private Reply readCoapByte(char payload, CoAP.ResponseCode code, Consumer<OptionSet> options) throws Exception {
         try (DatagramSocket device = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
             FutureTask<Reply> reply =
                     new FutureTask<>(() -> read("coap://127.0.0.1:" + device.getLocalPort() + "/bikes"));
@@ -135,7 +145,7 @@ class DeviceRadioTest {
             device.setSoTimeout(30_000);
             device.receive(packet);
             Message request = new UdpDataParser().parseMessage(Arrays.copyOf(packet.getData(), packet.getLength()));
-            Response response = new Response(CoAP.ResponseCode.CONTENT);
+            Response response = new Response(code);
             response.setType(CoAP.Type.NON).setMID(1).setToken(request.getToken());
             options.accept(response.setPayload(new byte[] {(byte) payload}).getOptions());
             packet.setData(new UdpDataSerializer().getByteArray(response));

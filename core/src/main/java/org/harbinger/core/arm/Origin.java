@@ -12,8 +12,15 @@ package org.harbinger.core.arm;
  * @param failedTries how many probes in a row have failed to end it, since it was no longer wanted
  * @param abandonedArms how many earlier arms could not be cancelled
  */
-public record Origin(String gateway, long endpoint, long unplacedBoot, int budget, int failedTries, int abandonedArms) {
-    public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0);
+public record Origin(
+        String gateway,
+        long endpoint,
+        long unplacedBoot,
+        int budget,
+        int failedTries,
+        int abandonedArms,
+        UnseenArm unseen) {
+    public static final Origin NONE = new Origin("", 0, 0, 0, 0, 0, UnseenArm.NONE);
     public static final long ANY_BOOT = 2;
 
     /** Whether it tells of an arm that was sent, and not only of what is assumed of any sensor whose ledger was lost. */
@@ -27,21 +34,32 @@ public record Origin(String gateway, long endpoint, long unplacedBoot, int budge
 
     public Origin sentBy(String sender, int forBudget) {
         return sender.equals(gateway)
-                ? new Origin(sender, endpoint, unplacedBoot, forBudget, 0, abandonedArms)
-                : new Origin(sender, 0, 0, forBudget, 0, abandonedArms);
+                ? new Origin(sender, endpoint, unplacedBoot, forBudget, 0, abandonedArms, unseen)
+                : new Origin(sender, 0, 0, forBudget, 0, abandonedArms, unseen);
     }
 
     public Origin at(long sendersEndpoint) {
-        return new Origin(gateway, sendersEndpoint, 0, budget, failedTries, abandonedArms);
+        return new Origin(gateway, sendersEndpoint, 0, budget, failedTries, abandonedArms, unseen);
     }
 
     /** The same, with an arm from {@code boot} if it shows none yet. */
     public Origin orUnplaced(long boot) {
-        return showsAnArm() ? this : new Origin(gateway, 0, boot, budget, failedTries, abandonedArms);
+        return showsAnArm() ? this : new Origin(gateway, 0, boot, budget, failedTries, abandonedArms, unseen);
+    }
+
+    public Origin with(UnseenArm next) {
+        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries, abandonedArms, next);
+    }
+
+    /** The same, with an arm that no cancel can be shown to reach. */
+    public Origin doubted() {
+        return unplacedBoot != 0 && unplacedBoot != ANY_BOOT
+                ? with(UnseenArm.DUE)
+                : new Origin(gateway, endpoint, ANY_BOOT, budget, failedTries, abandonedArms, UnseenArm.COUNTED);
     }
 
     public Origin afterFailedTry() {
-        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries + 1, abandonedArms);
+        return new Origin(gateway, endpoint, unplacedBoot, budget, failedTries + 1, abandonedArms, unseen);
     }
 
     public Origin cancelled() {
@@ -49,6 +67,6 @@ public record Origin(String gateway, long endpoint, long unplacedBoot, int budge
     }
 
     public Origin abandoned() {
-        return new Origin("", 0, 0, 0, 0, abandonedArms + 1);
+        return new Origin("", 0, 0, 0, 0, abandonedArms + 1, unseen);
     }
 }

@@ -181,6 +181,7 @@ record Restores(
                 .setDistrust(Distrust.newBuilder()
                         .setSeqFloor(raised.cluster().getSeqFloor())
                         .setKeepsReadings(true)
+                        .setFollowsAnotherCluster(Recoveries.restoredVersionFloor(raised.cluster()) > 0)
                         .setKeepsMoveDates(true)
                         .setRestoredAtMs(raised.cluster().getRepairs().getRestoredAtMs())
                         .setMetadataVersion(raised.version())

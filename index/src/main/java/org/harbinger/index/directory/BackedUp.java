@@ -14,6 +14,7 @@ import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.SavedOrders;
+import org.harbinger.index.shard.UnseenArms;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LocationEpoch;
@@ -146,14 +147,13 @@ public record BackedUp(
     }
 
     /** Its liabilities, unless the sensor as it is registered {@code now} has them all. */
-    Optional<Carried> owedBeyond(Registry.Registered now) {
-        if (!LostLedgers.addsTo(liabilities, now.liabilities(), now.sensor().reports())) {
+    Optional<Carried> owedBeyond(Registry.Registered now, boolean mayLackArm) {
+        if (!LostLedgers.addsTo(liabilities, now.liabilities(), now.sensor().reports(), mayLackArm)) {
             return Optional.empty();
         }
         Carried.Builder owed = Carried.newBuilder();
         Registration saved = Registrations.intentFor(sensor).getSensor();
         LostLedgers.add(liabilities, owed, saved);
-        LostLedgers.doubtEndpoint(owed, saved);
         return Optional.of(owed.build());
     }
 
@@ -161,9 +161,10 @@ public record BackedUp(
         return Point.newBuilder().setLat(sensor.lat()).setLon(sensor.lon()).build();
     }
 
-    /** Its model as an upload, which carries nothing else. So it has no readings if anything here speaks against them. */
+    /** Its model as an upload, which carries only its order besides. So it has no readings if anything here speaks against them, unless that order keeps it closed. */
     ByteString modelAlone(Kind kind) {
-        return misses > 0 || answeredOutOfService || modelOutdated
+        boolean staysClosed = answeredOutOfService && order.hasNewest() && order.hasOutOfServiceAt();
+        return !staysClosed && (misses > 0 || answeredOutOfService || modelOutdated)
                 ? ByteString.copyFrom(Habits.alone(kind, model.toByteArray()))
                 : model;
     }
@@ -173,8 +174,9 @@ public record BackedUp(
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.
      *
      * @param tombstone the id's, if it has one
+     * @param historyLost false if this cluster has seen all that followed the backup
      */
-    Intent intent(Carried tombstone, long seqFloor, long restoredMillis) {
+    Intent intent(Carried tombstone, long seqFloor, long restoredMillis, boolean historyLost) {
         Carried left = LostLedgers.asOf(tombstone, seqFloor);
         // An open charge is closed under the last number, which the reading must then not take. An arm's reports follow
         // it.
@@ -199,8 +201,8 @@ public record BackedUp(
         long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
         LostLedgers.add(liabilities, carried, intent.getSensor());
-        if (!left.getReporting().hasOrigin()) {
-            LostLedgers.doubtEndpoint(carried, intent.getSensor());
+        if (historyLost) {
+            intent.getSensorBuilder().setOwed(UnseenArms.OWED);
         }
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

@@ -23,6 +23,7 @@ import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.UnseenArms;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -317,12 +318,25 @@ final class Handover {
                     left.getLedgerLost()
                             ? afterUnknownLife(LostLedgers.assumed(left, registration.build()), row)
                             : left);
+            if (left.getLedgerLost() && metadata.topology().epoch() != 0 && (!row.hasHome() || leavesHome(row))) {
+                oweUnseenArm(registration);
+            }
+        }
+        // This also reaches a sensor that was between two shards when the restore told them.
+        if (Recoveries.restoredVersionFloor(metadata.topology().cluster()) > 0) {
+            oweUnseenArm(registration);
         }
         // Where versions have not leapt, a shard knows a new sensor by its version of 1.
         registration.setIsNew(!row.hasHome()
                 && !row.hasTombstone()
                 && Recoveries.restoredVersionFloor(metadata.topology().cluster()) > 0);
         return registration.setHeedsFloor(frozen != null || !row.hasHome()).build();
+    }
+
+    private static void oweUnseenArm(Registration.Builder registration) {
+        if (!registration.hasOwed()) {
+            registration.setOwed(UnseenArms.OWED);
+        }
     }
 
     /**

@@ -21,6 +21,7 @@ import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
+import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RetryDeadline;
@@ -42,6 +43,7 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
+import org.harbinger.index.shard.ArmRows;
 import org.harbinger.index.shard.wire.Carried;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -539,13 +541,19 @@ final class SensorWriter {
     private Plan plan(BackedUp saved, Found found, boolean own, long seqFloor) {
         Registered present = found.sensor();
         long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
+        boolean historyLost = !own || metadata.topology().epoch() != 0;
         if (present == null) {
-            return Plan.of(found, saved.intent(found.row().getTombstone(), seqFloor, restoredMillis), HeapRoom.LASTING);
+            return Plan.of(
+                    found,
+                    saved.intent(found.row().getTombstone(), seqFloor, restoredMillis, historyLost),
+                    HeapRoom.LASTING);
         }
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);
         Sensor completed = own ? present.sensor() : Assumptions.completed(found, present.sensor(), saved.sensor());
-        Optional<Carried> owed = own && metadata.topology().epoch() == 0 ? Optional.empty() : saved.owedBeyond(present);
+        UnseenArm unseen = ArmRows.unseenArm(found.carried().getReporting());
+        boolean mayLackArm = own ? unseen.isUncounted() : !unseen.isCounted();
+        Optional<Carried> owed = historyLost ? saved.owedBeyond(present, mayLackArm) : Optional.empty();
         if (untilMillis == 0 && owed.isEmpty() && completed.equals(present.sensor())) {
             return Plan.of(found, null, HeapRoom.NONE);
         }

@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import org.harbinger.core.arm.Origin;
 import org.harbinger.core.arm.Terms;
+import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -41,7 +42,8 @@ public final class ArmBudgets {
     }
 
     private static int keptBack(ShardState state, int slot) {
-        return SharedBudget.ABANDONED_ARM_CONTACTS * origin(state, slot).abandonedArms();
+        return SharedBudget.ABANDONED_ARM_CONTACTS * origin(state, slot).abandonedArms()
+                + UnseenArms.reserve(state, slot);
     }
 
     /** Whether the sensor may be sent an arm. */
@@ -101,6 +103,14 @@ public final class ArmBudgets {
             // To the sensor this is another gateway. The former one accepts no report once no server watches it.
             abandon(state, slot);
         }
+        if (close.getEndpoint() != 0 && before.unseen().isUncounted()) {
+            allowForUnseenArm(state, slot, charge);
+        } else if (close.getEndpoint() != 0 && before.unseen() == UnseenArm.DUE) {
+            if (origin(state, slot).abandonedArms() == before.abandonedArms()) {
+                abandon(state, slot);
+            }
+            state.arms.setOrigin(slot, origin(state, slot).with(UnseenArm.COUNTED));
+        }
         noteHeld(state, slot, close, charge);
         Origin after = origin(state, slot);
         int armBudget = Math.max(before.budget(), after.budget());
@@ -111,6 +121,15 @@ public final class ArmBudgets {
                     state.saferRules ? placed(state, slot, close, charge) : placedByOlderRules(after, close, charge));
         }
         forgetEndedArm(state, slot);
+    }
+
+    /** The sensor turns out to be one that can be armed. Once it is, it counts like any other that reports. */
+    private static void allowForUnseenArm(ShardState state, int slot, OpenCharge charge) {
+        boolean arms = charge.getArm().getEdgesCount() > 0;
+        if (arms) {
+            abandon(state, slot);
+        }
+        state.arms.setOrigin(slot, origin(state, slot).with(arms ? UnseenArm.COUNTED : UnseenArm.RESERVED));
     }
 
     /**
@@ -272,6 +291,9 @@ public final class ArmBudgets {
         Origin presumed = before.sentBy(gateway, budget).at(before.endpoint());
         boolean doubted = state.saferRules && state.table.has(slot, SensorTable.REPORTS);
         state.arms.setOrigin(slot, doubted ? presumed.orUnplaced(Origin.ANY_BOOT) : presumed);
+        if (doubted && before.unseen().isUncounted()) {
+            UnseenArms.assume(state, slot);
+        }
     }
 
     /** Its present gateway has sent it no arm, so none is to be presumed. */

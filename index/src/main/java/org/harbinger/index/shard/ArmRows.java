@@ -4,6 +4,7 @@ import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.Origin;
 import org.harbinger.core.arm.Terms;
+import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
@@ -15,6 +16,7 @@ import org.harbinger.index.shard.wire.StoredArm;
 public final class ArmRows {
     private static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
     private static final HeldArm.State[] STATES = HeldArm.State.values();
+    private static final UnseenArm[] UNSEEN = UnseenArm.values();
 
     private ArmRows() {}
 
@@ -58,7 +60,8 @@ public final class ArmRows {
                 .setUnarmable(table.has(slot, SensorTable.UNARMABLE))
                 .setOffender(table.has(slot, SensorTable.OFFENDER));
         Origin origin = arms.origin(slot);
-        row.setAbandonedArms(origin.abandonedArms());
+        row.setAbandonedArms(origin.abandonedArms())
+                .setUnseenArm(origin.unseen().ordinal());
         if (origin.isKnown() || origin.showsAnArm()) {
             row.getOriginBuilder()
                     .setGateway(origin.gateway())
@@ -95,7 +98,12 @@ public final class ArmRows {
                 origin.getUnplacedBoot(),
                 origin.getBudget(),
                 origin.getFailedTries(),
-                row.getAbandonedArms());
+                row.getAbandonedArms(),
+                unseenArm(row));
+    }
+
+    public static UnseenArm unseenArm(Reporting row) {
+        return UNSEEN[row.getUnseenArm()];
     }
 
     /** Whether a sensor is known to have been sent an arm, and has not confirmed its end. */

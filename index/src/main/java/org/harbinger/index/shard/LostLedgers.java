@@ -110,38 +110,41 @@ public final class LostLedgers {
         carried.setDebtMs(debtMillis);
     }
 
-    /** A sensor that reports may have been armed through any gateway since its backup, so no cancel frees all of its budget. */
-    public static void doubtEndpoint(Carried.Builder carried, Registration sensor) {
-        ArmOrigin origin = carried.getReporting().getOrigin();
-        if (sensor.getReports() && origin.getEndpoint() != 0 && origin.getUnplacedBoot() == 0) {
-            carried.getReportingBuilder().getOriginBuilder().setUnplacedBoot(Origin.ANY_BOOT);
-        }
-    }
-
     /** Whether a backup shows more than this cluster knows of a sensor. */
-    public static boolean addsTo(Liabilities saved, Liabilities known, boolean reports) {
+    public static boolean addsTo(Liabilities saved, Liabilities known, boolean reports, boolean mayLackArm) {
         return saved.abandonedArms() > known.abandonedArms()
                 || saved.debtSeconds() > known.debtSeconds()
                 || (reports && saved.offender() && !known.offender())
-                || (tellsOfAnArm(saved) && !tellsOfAnArm(known));
+                || (mayLackArm && tellsOfAnArm(saved) && !tellsOfAnArm(known));
     }
 
     private static boolean tellsOfAnArm(Liabilities owed) {
         return owed.armEndpoint() != null || owed.armBoot() != null || owed.armBudget() != 0;
     }
 
-    /** Adds what a backup shows to a sensor that is registered. An arm that this cluster has on record stands for the backup's. */
+    /** Adds what a backup shows to a sensor that is registered. An arm that this cluster has on record, or has counted as unseen, stands for the backup's. */
     static void inherit(ShardState state, int slot, Carried owed, long change) {
+        if (owed.equals(UnseenArms.OWED)) {
+            UnseenArms.assumeOnce(state, slot);
+            return;
+        }
         SensorTable table = state.table;
         Reporting saved = owed.getReporting();
         Origin known = state.arms.origin(slot);
         Reporting.Builder merged = ArmRows.read(table, state.arms, slot);
         merged.setAbandonedArms(Math.max(known.abandonedArms(), saved.getAbandonedArms()))
                 .setOffender(merged.getOffender() || (saved.getOffender() && table.has(slot, SensorTable.REPORTS)));
-        if (saved.hasOrigin() && !known.showsAnArm() && !merged.hasArm()) {
+        boolean takesArm = saved.hasOrigin()
+                && !known.showsAnArm()
+                && !merged.hasArm()
+                && !known.unseen().isCounted();
+        if (takesArm) {
             merged.setOrigin(saved.getOrigin()).setMayHoldArm(true);
         }
         ArmRows.write(merged.build(), table, state.arms, slot);
+        if (takesArm) {
+            UnseenArms.assume(state, slot);
+        }
         if (owed.getDebtMs()
                 > state.rows().registration(slot, false).getCarried().getDebtMs()) {
             state.owe(slot, owed.getDebtMs(), change);
@@ -162,6 +165,9 @@ public final class LostLedgers {
                     : outOfServiceBounds(state.table, command.getRestoredAtMs());
             distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
             outOfService.forEach(state.table::setOutOfServiceTime);
+            if (command.getFollowsAnotherCluster()) {
+                liveSlots(state).forEach(slot -> UnseenArms.assumeOnce(state, slot));
+            }
         }
     }
 
@@ -194,6 +200,10 @@ public final class LostLedgers {
     static void distrust(ShardState state, int slot, long seqFloor, boolean keepsReadings) {
         spend(state, slot, state.table.change());
         renumber(state, slot, seqFloor, keepsReadings);
+        // Only a recovery drops the readings, since only it loses entries of this log.
+        if (!keepsReadings) {
+            UnseenArms.assume(state, slot);
+        }
     }
 
     /** The debt starts once the leader has seen {@code change}. */
@@ -238,6 +248,10 @@ public final class LostLedgers {
     static IntStream begin(ShardState state, long seqFloor) {
         state.table.publish();
         state.time = state.time.toBuilder().setSeqFloor(seqFloor).build();
+        return liveSlots(state);
+    }
+
+    private static IntStream liveSlots(ShardState state) {
         return IntStream.range(0, state.table.slots()).filter(state.table::isLive);
     }
 

@@ -53,12 +53,12 @@ final class Restatements {
             return PushFate.PUSH_FATE_KNOWN;
         }
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
-        if (lastAsOfMillis == 0 && latestMillis(push) < lastMillis) {
+        if (lastAsOfMillis == 0 && push.getTakenAtMs() < lastMillis) {
             return null; // The later push had no as_of, so it is not this source's to take back.
         }
         NewestObservation known = state.newest.get(slot);
         boolean differs = known != null && !known.says(value);
-        if (lastAsOfMillis == UNKNOWN_SOURCE && latestMillis(push) < lastMillis) {
+        if (lastAsOfMillis == UNKNOWN_SOURCE && push.getTakenAtMs() < lastMillis) {
             if (known != null && differs && known.source() == Source.PUSHED && asOfMillis >= lastMillis) {
                 dispute(state, slot, known);
             }
@@ -73,11 +73,16 @@ final class Restatements {
                 && Float.isNaN(known.value())
                 && (lastAsOfMillis <= UNKNOWN_SOURCE || known.source() != Source.PUSHED);
         state.uplinks.setAsOfMillis(slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
-        if (known == null
-                || !differs
-                || push.getTakenAtMs() > lastMillis
-                || asOfMillis < lastMillis
-                || known.source() != Source.PUSHED) {
+        if (known == null || !differs || push.getTakenAtMs() > lastMillis || asOfMillis < lastMillis) {
+            return null;
+        }
+        if (known.source() == Source.MIXED
+                && latestMillis(lastMillis) >= known.when().earliestMillis()) {
+            // The corrected push is one of several that may be the newest, and the others are not its source's.
+            dispute(state, slot, known);
+            return PushFate.PUSH_FATE_KNOWN;
+        }
+        if (known.source() != Source.PUSHED) {
             return null;
         }
         if (!isOutdated(state, slot, known, push) && replace(state, slot, push, value, nowMillis)) {
@@ -124,16 +129,16 @@ final class Restatements {
     }
 
     /** A time in whole seconds stands for any moment of that second. */
-    private static long latestMillis(Push push) {
-        return push.getTakenAtMs() + (push.getTakenAtMs() % 1_000 == 0 ? 999 : 0);
+    private static long latestMillis(long takenMillis) {
+        return takenMillis + (takenMillis % 1_000 == 0 ? 999 : 0);
     }
 
-    /** Whether something is known that is surely later, other than a closure which the push takes back. */
+    /** Whether something is known that may be later, other than a closure which the push takes back. */
     private static boolean isOutdated(ShardState state, int slot, NewestObservation known, Push push) {
-        long latestMillis = latestMillis(push);
+        long takenMillis = push.getTakenAtMs();
         boolean replacesClosure = Float.isNaN(known.value()) && (push.getReopens() || !push.hasValue());
-        return latestMillis < state.contents.forecaster().lastReadMillis(slot)
-                || (!replacesClosure && latestMillis < state.uplinks.lastMillis(slot));
+        return takenMillis < state.contents.forecaster().lastReadMillis(slot)
+                || (!replacesClosure && takenMillis < state.uplinks.lastMillis(slot));
     }
 
     /** Takes the push as if what it replaces had never come. It fails only if it may be from the sensor's former place. */
@@ -153,7 +158,10 @@ final class Restatements {
     }
 
     private static void dispute(ShardState state, int slot, NewestObservation known) {
-        state.newest.set(slot, new NewestObservation(Source.PUSHED, known.when(), known.value(), true));
+        state.newest.set(slot, new NewestObservation(known.source(), known.when(), known.value(), true));
+        if (state.table.sentTickMillis(slot) != 0) {
+            state.unvouch(slot);
+        }
         if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
             state.table.setAnsweredOut(
                     slot, TimeInterval.noLaterThan(known.when().latestMillis()));

@@ -19,7 +19,6 @@ import org.harbinger.runtime.Host;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An arm keeps its part of the budget until its device has ended it. Contacts are counted at the device. */
 class ArmReserveTest {
@@ -76,9 +75,6 @@ class ArmReserveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing tells it from a sensor that never reported: journal/proof-that-an-arm-ended.md",
-            withExceptions = AssertionError.class)
     void throughANewKeyAndARestoreFromBeforeItsReportsWereSwitchedOn() {
         arm();
         restoreAnew(new BackedUp(sensor, null, 0, false, ByteString.EMPTY));

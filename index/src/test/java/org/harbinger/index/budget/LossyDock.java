@@ -34,6 +34,7 @@ final class LossyDock {
     private final Random random = new Random(1);
     private final Map<Long, Observer> observers = new HashMap<>();
     private final Map<Long, Radio.Listener> listeners = new HashMap<>();
+    private final Map<Long, Long> translated = new HashMap<>();
 
     private final class Observer {
         final String sensor;
@@ -93,6 +94,15 @@ final class LossyDock {
         return observers.size();
     }
 
+    boolean isArmedFrom(long endpoint) {
+        return observers.containsKey(endpoint);
+    }
+
+    /** From now on, requests from {@code endpoint} seem to come from another. The gateway cannot tell. */
+    void remap(long endpoint, long seenAs) {
+        translated.put(endpoint, seenAs);
+    }
+
     long mostInAnHour() {
         return contactMillis.stream()
                 .mapToLong(from -> contactMillis.stream()
@@ -128,7 +138,9 @@ final class LossyDock {
 
             @Override
             public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-                Hold hold = endpoint == 0 ? Hold.REFUSED : take(sensor, endpoint, seq, arm);
+                Hold hold = endpoint == 0
+                        ? Hold.REFUSED
+                        : take(sensor, translated.getOrDefault(endpoint, endpoint), seq, arm);
                 transmit(sensor, seq, reply -> done.accept(reply.with(hold)));
             }
         };

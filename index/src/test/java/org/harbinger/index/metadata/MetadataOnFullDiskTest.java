@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import org.harbinger.api.Gateway;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.junit.jupiter.api.Test;
@@ -18,12 +19,26 @@ class MetadataOnFullDiskTest {
         full.machine.disk().setFullFor("map.");
         site.await(sound.node.admin().setOperatorTokenHash("real"));
         site.runSeconds(10);
+        assertThat(new MetadataFile(full.host.disk()).load().operatorTokenHash())
+                .isEqualTo("hash");
 
         full.machine.disk().setFull(false);
         site.runSeconds(5);
 
         assertThat(new MetadataFile(full.host.disk()).load().operatorTokenHash())
                 .isEqualTo("real");
+    }
+
+    @Test
+    void shouldSaveAnOrdinaryChangeToo() throws IOException {
+        full.machine.disk().setFullFor("map.");
+        site.await(sound.node.admin().putGateways(List.of(new Gateway("added", "added:1", 1_000, true))));
+        site.runSeconds(10);
+
+        full.machine.disk().setFull(false);
+        site.runSeconds(5);
+
+        assertThat(new MetadataFile(full.host.disk()).load().gateway("added")).isNotNull();
     }
 
     @Test

@@ -7,10 +7,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class SlowDiskLeadersTest {
@@ -77,5 +80,33 @@ class SlowDiskLeadersTest {
         cluster.register(10);
         cluster.runSeconds(30);
         assertThat(cluster.status().groups()).anyMatch(group -> slow.equals(group.leader()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "not traced: journal/bugs/slow-disk-beside-dead-server.md",
+            withExceptions = AssertionError.class)
+    void shouldMoveNoLeadWhoseElectionNeedsASlowDisk() {
+        cluster.settle();
+        String quick = cluster.running().getLast();
+        cluster.machine(quick).crash();
+        cluster.runSeconds(2);
+        cluster.running().forEach(server -> cluster.machine(server).disk().slow(Duration.ofMillis(1_500)));
+        // These only make the disks show that they are slow, and may take longer than a request is given.
+        Random random = new Random(1);
+        var _ = cluster.node()
+                .registry()
+                .putAll(IntStream.range(0, 10)
+                        .mapToObj(n -> TestCluster.sensor("d" + n, random))
+                        .toList());
+        cluster.runSeconds(30);
+        cluster.start(quick);
+
+        for (int second = 0; second < 180; second++) {
+            cluster.runSeconds(1);
+            assertThat(cluster.status().groups())
+                    .as("second " + second)
+                    .noneMatch(group -> group.leader().isEmpty());
+        }
     }
 }

@@ -45,13 +45,14 @@ class EveryFieldTest {
               stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER
                 visited { lat: 51.50003 lon: -0.12 } }
               pushed { as_of_ms: LATELY numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 second_taken: true }
-              reporting { may_hold_arm: true offender: true abandoned_arms: 1
+              reporting { may_hold_arm: true offender: true abandoned_arms: 1 unseen_arm: 4
                 origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
               newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }
             }""", """
             id: "unread" device: "post" out_of_service: true carried {
               debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
               out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
+              reporting { unseen_arm: 1 }
             }""");
 
     /** Notes for a shard as it places a sensor, which it does not store. */

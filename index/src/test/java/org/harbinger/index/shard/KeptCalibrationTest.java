@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica's searches have taught it a calibration, which no log entry holds. */
 class KeptCalibrationTest {
@@ -15,15 +16,7 @@ class KeptCalibrationTest {
 
     @Test
     void itsSnapshotAndTheNewShardOfItsSplitGiveTheSameProbability() {
-        SplittableRandom random = new SplittableRandom(1);
-        for (int read = 0; read < 100; read++) {
-            dock.run(300_000);
-            dock.state
-                    .contents
-                    .forecaster()
-                    .probabilities(new int[] {0}, 0, 1, ASKED, ForecastTime.now(dock.nowMillis), new float[1]);
-            dock.answer(dock.charge(false), random.nextInt(10));
-        }
+        readOften(dock, true);
         float stated = probabilityIn(dock.state);
         ShardImage snapshot = ShardImage.capture(dock.state).get();
         ShardImage child =
@@ -33,6 +26,30 @@ class KeptCalibrationTest {
         assertThat(probabilityIn(child)).isEqualTo(stated);
         assertThat(probabilityIn(snapshot.with(snapshot.header().toBuilder().clearCalibration())))
                 .isNotEqualTo(stated);
+    }
+
+    @Test
+    @ExpectedToFail("a log has the readings, but not the searches that they tested")
+    void soDoesAReplicaThatHasOnlyTheLog() {
+        OneDock restarted = new OneDock();
+        readOften(dock, true);
+        readOften(restarted, false);
+
+        assertThat(probabilityIn(restarted.state)).isEqualTo(probabilityIn(dock.state));
+    }
+
+    private static void readOften(OneDock dock, boolean searched) {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int read = 0; read < 100; read++) {
+            dock.run(300_000);
+            if (searched) {
+                dock.state
+                        .contents
+                        .forecaster()
+                        .probabilities(new int[] {0}, 0, 1, ASKED, ForecastTime.now(dock.nowMillis), new float[1]);
+            }
+            dock.answer(dock.charge(false), random.nextInt(10));
+        }
     }
 
     private float probabilityIn(ShardImage image) {

@@ -1,0 +1,95 @@
+package org.harbinger.index.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.shard.OneDock.OUT;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.harbinger.index.shard.wire.Observe;
+import org.harbinger.index.shard.wire.Push;
+import org.junit.jupiter.api.Test;
+
+/** A feed's statements, mixed with what the sensor itself says. */
+class RestatementOrdersTest {
+    private static final int STORIES = 1_000;
+
+    /** The sensor's own pushes have an {@code asOfMillis} of 0. */
+    private record Line(double value, long takenMillis, long asOfMillis) {
+        void sendTo(OneDock dock) {
+            Push.Builder push =
+                    Push.newBuilder().setId("s").setTakenAtMs(takenMillis).setAsOfMs(asOfMillis);
+            if (!Double.isNaN(value)) {
+                push.setValue(value).setReopens(asOfMillis != 0);
+            }
+            Pushes.apply(
+                    dock.state,
+                    Observe.newBuilder().setAtMs(dock.nowMillis).addPushes(push).build());
+        }
+    }
+
+    @Test
+    void afterAnyOrderOfArrivalTheFeedsNextCopyLeavesTheLatestWordOrDoubt() {
+        Random random = new Random(1);
+        int sure = 0;
+        for (int story = 0; story < STORIES; story++) {
+            OneDock dock = new OneDock();
+            long millis = dock.nowMillis / 1_000 * 1_000 - 100_000;
+            long reportedMillis = millis;
+            Line stated = new Line(1, millis, millis);
+            Line own = new Line(OUT, 0, 0);
+            List<Line> lines = new ArrayList<>(List.of(stated));
+            for (int step = 0; step < 6; step++) {
+                if (random.nextInt(4) == 0) {
+                    own = new Line(
+                            random.nextBoolean() ? OUT : random.nextInt(4),
+                            millis + (random.nextBoolean() ? 800 : 1_800),
+                            0);
+                    lines.add(own);
+                }
+                millis += 10_000;
+                reportedMillis = random.nextInt(3) == 0 ? millis - 1_000 * random.nextInt(2) : reportedMillis;
+                stated = random.nextInt(3) == 0
+                        ? new Line(OUT, millis, millis)
+                        : new Line(random.nextInt(4), reportedMillis, millis);
+                lines.add(stated);
+            }
+            Collections.shuffle(lines, random);
+            lines.add(new Line(stated.value, stated.takenMillis, dock.nowMillis));
+            lines.forEach(line -> line.sendTo(dock));
+
+            Line latest = own.takenMillis > stated.takenMillis ? own : stated;
+            assertThat(dock.evidence()).as("%s", lines).isIn(OneDock.named(latest.value), "unchecked");
+            sure += dock.evidence().equals("unchecked") ? 0 : 1;
+        }
+        assertThat(sure).isGreaterThan(STORIES / 2);
+    }
+
+    @Test
+    void aFeedDoesNotTakeBackAFaultFromTheSecondOfItsReport() {
+        OneDock dock = new OneDock();
+        long reportedMillis = dock.nowMillis / 1_000 * 1_000 - 5_000;
+        new Line(12, reportedMillis, reportedMillis).sendTo(dock);
+        dock.push(OUT, reportedMillis + 800);
+        new Line(12, reportedMillis, dock.nowMillis).sendTo(dock);
+
+        assertThat(dock.evidence()).isEqualTo(OneDock.named(OUT));
+    }
+
+    @Test
+    void aCorrectionPutsInDoubtAPushThatAgreedWithARead() {
+        OneDock dock = new OneDock();
+        long readMillis = dock.nowMillis;
+        long seq = dock.charge(false);
+        dock.run(200);
+        dock.answer(seq, 12);
+        dock.push(12, readMillis + 100, dock.nowMillis);
+        for (int copy = 0; copy < 2; copy++) {
+            dock.run(1_000);
+            dock.push(0, readMillis + 100, dock.nowMillis);
+            assertThat(dock.evidence()).isEqualTo("unchecked");
+            assertThat(dock.mayVerify()).isFalse();
+        }
+    }
+}
