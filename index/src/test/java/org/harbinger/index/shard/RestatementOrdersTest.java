@@ -49,7 +49,7 @@ class RestatementOrdersTest {
                     lines.add(own);
                 }
                 millis += 10_000;
-                reportedMillis = random.nextInt(3) == 0 ? millis - 1_000 * random.nextInt(2) : reportedMillis;
+                reportedMillis = random.nextInt(3) == 0 ? millis - 1_000L * random.nextInt(2) : reportedMillis;
                 stated = random.nextInt(3) == 0
                         ? new Line(OUT, millis, millis)
                         : new Line(random.nextInt(4), reportedMillis, millis);
