@@ -8,8 +8,8 @@
 
 **What failed first.** The first attempt passed.
 
-**Test.** `AsciiLocaleTest`, which runs the launcher as a release lays it out.
+**Test.** `LauncherTest`, which runs the launcher as a release lays it out.
 
-**Attempts to break it.** An independent check ran `import` and `sensors show` under nine locales. Where only `LC_TIME` or `LC_MESSAGES` named one that was not installed, Java fell back to ASCII, and good arguments were refused. The launcher now heeds that too; `AsciiLocaleTest` has the case.
+**Attempts to break it.** An independent check ran `import` and `sensors show` under nine locales. Where only `LC_TIME` or `LC_MESSAGES` named one that was not installed, Java fell back to ASCII, and good arguments were refused. The launcher now heeds that too; `LauncherTest` has the case.
 
 **Cost.** One more short process at each start.

@@ -17,11 +17,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The launcher, laid out as in a release, where the locale is ASCII. The shell writes the bytes, so ours does not count. */
 @Timeout(120)
 @Tag("fast")
-class AsciiLocaleTest {
+class LauncherTest {
     @TempDir
     Path release;
 
@@ -40,6 +42,13 @@ class AsciiLocaleTest {
     void aLocaleThatIsPartlyMissingKeepsThemToo() throws IOException {
         assertThat(launch("LC_ALL= LC_CTYPE=C.UTF-8 LC_TIME=xx_XX.UTF-8", "import $'K\\303\\266ln.csv'"))
                 .contains("no such file or folder: Köln.csv");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"import", "push"})
+    void aFullHeapIsNotTakenForRefusedRows(String command) throws IOException {
+        assertThat(launch("JAVA_OPTS='-Xmx3m -XX:+UseG1GC'", command + " --help"))
+                .contains("OutOfMemoryError", "exit 137");
     }
 
     private String launch(String arguments) throws IOException {
