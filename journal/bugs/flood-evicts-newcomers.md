@@ -21,5 +21,7 @@ Each is one run on a busy machine. Two seconds after each flood, the server answ
 **Test.** `ConnectionFloodTest`. Both cases fail without the fix. No test floods with handshakes.
 
 **Left.** The script still fails, by its requests with no reply. Its two cores dial faster than the server's one can accept, so the kernel's queue overflows, and drops attempts to connect whoever makes them.
+The kernel's counters show it. In one run the flood made 100,000 to 125,000 attempts a second. The server accepted 22,000 to 29,000 of the silent ones, and 9,000 to 20,000 of those with a search. The queue stood at its 4,096 throughout, and `ListenOverflows` counted all the rest.
+So the server would have to spend under 8 µs on a connection, where it spends 35 or more. Sorting bare descriptors before they become Netty channels might do that, and has not been tried.
 A client then repeats its attempt after growing pauses. The server cannot tell whose an attempt is before it has accepted it.
 Closing the busiest host's newcomers unread would raise the rate at which this begins. But behind a proxy that host is everybody's, so it would bring this bug back. It was not built.

@@ -9,15 +9,15 @@
 **Fix.** A push is now judged at each place after which it can wait.
 
 1. `PushQueues` judges its request as it leaves the queue.
-2. The entry names each push's secret by its hash. The shard's leader drops those that have ended as it logs the entry (`PushSenders`). That covers a pause of the sender, and its retries at a new leader.
+2. The entry names each push's secret by its hash. The shard's leader drops those that have ended as it logs the entry (`Senders`). That covers a pause of the sender, and its retries at a new leader.
 3. A token's replacement is acknowledged only once every shard has applied an empty entry, and so all that it had logged before.
 
 A dropped push becomes one for no sensor, which every release applies alike. So nothing new is stored, and no cluster version is needed.
-A fence of a metadata version in each shard would have been simpler. But it would refuse valid keys' pushes from any server that is cut off from the metadata.
+A fence of a metadata version alone would refuse valid keys' pushes from any server that is cut off from the metadata. So [the fence](replaced-token-saves-models.md) refuses only if the leader is behind too.
 
-**What remains, and why.** A push that was logged before its key's revocation can commit after it. No replica can take it back, since another may already have applied it.
-The revocation could wait for the shard, as the token's replacement does, but that would only delay the reply and save the push all the same.
+**A push that is already logged** cannot be taken back, since another replica may have applied it. So revoking a push key, or giving it a new secret, waits for the shards as the token's replacement does, and nothing is saved after its 200. A repeat waits again. An app's key waits for nothing.
+One case is left. If a request turns a push key into an app's key and gets the 503, its repeat finds no sign that the key could push, and does not wait.
 
 **Tests.** `QueuedPushOfRevokedKeyTest` for the first step, and `PushOnItsWayTest` for the others. The latter also saves a held push when another key of its gateway is revoked.
 
-**Cost.** The leader parses each entry of pushes once more. While any shard has no majority, `replace-token` ends with an error, although the new token works.
+**Cost.** The leader parses each entry of pushes once more. While any shard has no majority, `replace-token` ends with an error, although the new token works. So does ending a push key's secret, or putting that key again unchanged.

@@ -1,4 +1,4 @@
-# Models that were sent under a replaced token are saved after the replacement got its 200, if their server was paused (open)
+# Models that were sent under a replaced token are saved after the replacement got its 200, if their server was paused
 
 An independent check found it on real processes, and `lab/bugs/recovery/replaced_token_saves_models.py` shows it. The cause comes from reading the code.
 
@@ -10,4 +10,10 @@ An independent check found it on real processes, and `lab/bugs/recovery/replaced
 
 **Cause:** ModelWriter.tryAll stamps the directory's row, and then sends the model to its shard with no intent. So Directory.fenceAndFinish has nothing to finish, settleLogs finds nothing in the log, and the shard checks no token.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Fix.** An upload of a sensor's or a kind's model names its token by its hash, and the shard's leader judges that as it logs the entry, as it does for pushes (`Senders`). The leader logs no new field, so no cluster version is needed. A leader of 0.3.0 judges nothing, so this holds once all servers are upgraded.
+
+A leader may be cut off from the metadata too. So the replacement now closes every shard to older metadata, and a leader refuses a write if neither its own copy nor the sender's is that new. A second entry then waits out what was logged before the closing was applied.
+
+**Test.** `ModelOnItsWayTest`. No test has a kind's model, or a leader that is cut off from the metadata.
+
+**Cost.** A replacement takes two entries in each shard. Afterwards a server that is cut off from the metadata gets no parts of answers from shards, and a leader that is reads no sensors, until it has caught up.

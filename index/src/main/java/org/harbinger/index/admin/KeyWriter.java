@@ -1,5 +1,7 @@
 package org.harbinger.index.admin;
 
+import org.harbinger.index.metadata.wire.KeyEntry;
+import org.harbinger.index.calls.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,10 +19,16 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** One write to a key. A secret may be under several names, and whatever ends it under one ends it under all. */
-record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline) {
+/**
+ * One write to a key. A secret may be under several names, and whatever ends it under one ends it under all.
+ *
+ * @param endPushes completes once no push can be saved by a secret that the given metadata lacks. It may fail after the write is
+ *     saved, so a write that could be the repeat of such a one waits for it too.
+ */
+record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline, Function<Topology, CompletableFuture<Void>> endPushes) {
     CompletableFuture<ApiKey> change(Function<Optional<ApiKey>, ApiKey> change) {
         AtomicReference<@Nullable ApiKey> saved = new AtomicReference<>();
+        AtomicBoolean mayEndPushes = new AtomicBoolean();
         return writer.edit(deadline, seen -> {
                     ApiKey old = seen.key(name);
                     // A late copy of a request for a new secret must not replace the one that its twin has shown.
@@ -29,9 +37,11 @@ record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline) {
                                     ? old
                                     : change.apply(Optional.ofNullable(old));
                     saved.set(key);
+                    mayEndPushes.compareAndSet(false, old != null && (key.equals(old) || !key.secretHash().equals(old.secretHash())) && isPushSecret(seen));
                     return edit(seen, key);
                 })
-                .thenApply(_ -> Objects.requireNonNull(saved.get()));
+                .thenCompose(now -> mayEndPushes.get() ? endPushes.apply(now) : Futures.done())
+.thenApply(_ -> Objects.requireNonNull(saved.get()));
     }
 
     /** As in {@link Admin#restoreKey}. */
@@ -59,7 +69,17 @@ record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline) {
                     existed.compareAndSet(false, seen.key(name) != null);
                     return edit(seen, null);
                 })
-                .thenApply(_ -> existed.get());
+                .thenCompose(now -> isPushSecret(now) ? endPushes.apply(now) : Futures.done())
+.thenApply(_ -> existed.get());
+    }
+
+    /** Whether this name's last secret may push under any name, or could until it was revoked. */
+    private boolean isPushSecret(Topology seen) {
+        List<KeyEntry> keys = seen.since(0).getEntriesList().stream().filter(Entry::hasKey).map(Entry::getKey).toList();
+        return keys.stream()
+                .filter(named -> named.getName().equals(name))
+                .flatMap(named -> keys.stream().filter(key -> key.getSecretHash().equals(named.getSecretHash())))
+                .anyMatch(key -> !key.getPushGateway().isEmpty());
     }
 
     /** The secrets are things too, so that a write which gives one another name cannot slip past its revocation. */

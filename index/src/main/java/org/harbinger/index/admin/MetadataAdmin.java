@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Admin} of one server. It passes each operation to the class that carries it out, unless it is one edit of the cluster's entry. */
 public final class MetadataAdmin implements Admin {
     /** A lost shard or partition of the directory must not keep the operator from hearing soon that a leaked token is replaced. */
-    private static final long TOKEN_FENCE_NANOS = 5_000_000_000L;
+    private static final long SECRET_FENCE_NANOS = 5_000_000_000L;
 
     private final Host host;
     private final Rpc rpc;
@@ -167,12 +167,29 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<ApiKey> changeKey(String name, Function<Optional<ApiKey>, ApiKey> change) {
-        return metadata.serve(deadline -> new KeyWriter(writer, name, deadline).change(change.andThen(this::allowed)));
+        return metadata.serve(deadline -> keyWriter(name, deadline).change(change.andThen(this::allowed)));
     }
 
     @Override
     public CompletableFuture<Boolean> restoreKey(ApiKey key) {
-        return metadata.serve(deadline -> new KeyWriter(writer, key.name(), deadline).restore(allowed(key)));
+        return metadata.serve(deadline -> keyWriter(key.name(), deadline).restore(allowed(key)));
+    }
+
+    private KeyWriter keyWriter(String name, RetryDeadline deadline) {
+        return new KeyWriter(writer, name, deadline, this::endPushes);
+    }
+
+    private CompletableFuture<Void> endPushes(Topology saved) {
+        return announcer
+                .announce(saved)
+                .thenCompose(_ -> notices.shutOutEndedSecrets(saved, new RetryDeadline(host, SECRET_FENCE_NANOS)))
+                .exceptionally(failure -> {
+                    throw new Refusal(
+                            Refusal.Code.UNAVAILABLE,
+                            "the key's old secret has ended, but pushes that were under way with it may still be saved;"
+                                    + " repeat this to be sure: "
+                                    + Futures.cause(failure).getMessage());
+                });
     }
 
     private ApiKey allowed(ApiKey key) {
@@ -184,10 +201,10 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<Boolean> deleteKey(String name) {
-        return metadata.serve(deadline -> new KeyWriter(writer, name, deadline).revoke());
+        return metadata.serve(deadline -> keyWriter(name, deadline).revoke());
     }
 
-    /** The fence stops a write to a sensor that was judged by the old token, and has yet to commit. A push is judged as it is logged. */
+    /** The fence stops a write to a sensor that was judged by the old token, and has yet to commit. Pushes and models are judged as they are logged. */
     @Override
     public CompletableFuture<Void> setOperatorTokenHash(String hash) {
         return metadata.serve(deadline -> writer.edit(
@@ -199,8 +216,8 @@ public final class MetadataAdmin implements Admin {
                 .thenCompose(saved ->
                         new Announcer(host, metadata, watch).announce(saved).thenApply(_ -> saved))
                 .thenCompose(saved -> CompletableFuture.allOf(
-                                directory.fenceAndFinish(saved.version(), new RetryDeadline(host, TOKEN_FENCE_NANOS)),
-                                notices.settleLogs(saved, new RetryDeadline(host, TOKEN_FENCE_NANOS)))
+                                directory.fenceAndFinish(saved.version(), new RetryDeadline(host, SECRET_FENCE_NANOS)),
+                                notices.shutOutEndedSecrets(saved, new RetryDeadline(host, SECRET_FENCE_NANOS)))
                         .exceptionally(failure -> {
                             throw new Refusal(
                                     Refusal.Code.UNAVAILABLE,

@@ -39,8 +39,16 @@ record ShardNotices(Announcer announcer, ShardCalls shards) {
         return close(saved.kinds(), saved, deadline);
     }
 
+    /**
+     * Completes once no shard can save anything by a key or token that {@code saved} lacks. A leader may log such a write until it has
+     * applied the closing, so a second entry follows that.
+     */
+    CompletableFuture<Void> shutOutEndedSecrets(Topology saved, RetryDeadline deadline) {
+        return close(saved.kinds(), saved, deadline).thenCompose(_ -> settleLogs(saved, deadline));
+    }
+
     /** Completes once all that was in any shard's log has been applied, or never will be. */
-    CompletableFuture<Void> settleLogs(Topology saved, RetryDeadline deadline) {
+    private CompletableFuture<Void> settleLogs(Topology saved, RetryDeadline deadline) {
         Command.Builder changingNothing =
                 Command.newBuilder().setDistrust(Distrust.newBuilder().setCautious(true));
         return Futures.discard(

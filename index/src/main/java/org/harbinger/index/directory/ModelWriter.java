@@ -1,5 +1,6 @@
 package org.harbinger.index.directory;
 
+import org.harbinger.index.shard.wire.Uploader;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -85,8 +86,9 @@ final class ModelWriter {
         return sensors.stamp(sound, deadline).thenCompose(stamps -> {
             List<Optional<Outcome>> stamped = stamped(found, refusals.iterator(), stamps.iterator(), sent);
             List<Addressed> addressed = address(uploads, found, stamped);
+            Command.Builder signed = signedFor(deadline);
             addressed.forEach(row -> sent.add(row.upload.getId()));
-            return shards.tryWrite(addressed, Addressed::home, ModelWriter::command)
+            return shards.tryWrite(addressed, Addressed::home, batch -> signed.clone().setUploadModels(rowsOf(batch)))
                     .thenApply(results -> outcomes(stamped, results.iterator()));
         });
     }
@@ -156,7 +158,7 @@ final class ModelWriter {
                     return List.of(Entries.of(known));
                 })
                 .thenCompose(_ -> shards.submitToAll(
-                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get())), deadline))
+                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get()), deadline), deadline))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
                         .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_INVALID)
@@ -166,13 +168,21 @@ final class ModelWriter {
     }
 
     /** A kind keeps its first shard for life, so another one means that the kind was deleted and put again. */
-    private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis) {
+    private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis, RetryDeadline deadline) {
         if (writer.metadata().topology().group(basis.shardAt(kind, 0).group()) == null) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "kind " + kind + " was deleted meanwhile");
         }
         UploadKindModel.Builder upload =
                 UploadKindModel.newBuilder().setModel(model).setVersion(basis.version() + 1);
-        return shards.submit(group, Command.newBuilder().setUploadKindModel(upload));
+        return shards.submit(group, signedFor(deadline).setUploadKindModel(upload));
+    }
+
+    /** Judges the request's token, and begins a command that names it, for the shard's leader to judge too. */
+    private Command.Builder signedFor(RetryDeadline deadline) {
+        Topology topology = writer.metadata().topology();
+        Uploader.Builder uploader = Uploader.newBuilder().setJudgedByVersion(topology.version());
+        deadline.arrival().requireSecret(topology.operatorTokenHash()).ifPresent(uploader::setTokenHash);
+        return Command.newBuilder().setUploader(uploader);
     }
 
     private static List<Addressed> address(
@@ -197,10 +207,10 @@ final class ModelWriter {
         return addressed;
     }
 
-    private static Command.Builder command(List<Addressed> batch) {
+    private static UploadModels.Builder rowsOf(List<Addressed> batch) {
         UploadModels.Builder models = UploadModels.newBuilder().setSparesUndated(true);
         batch.forEach(row -> models.addRows(row.upload()));
-        return Command.newBuilder().setUploadModels(models);
+        return models;
     }
 
     private static List<Optional<Outcome>> outcomes(

@@ -1,5 +1,7 @@
 package org.harbinger.index.writes;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -77,8 +79,8 @@ class PushOnItsWayTest {
         assertThat(push.isCompletedExceptionally()).isEqualTo(reading == 3);
     }
 
-    @Test
-    void aTokensReplacementIsNotAcknowledgedWhileAShardCouldStillCommitAnOldPush() {
+    /** Stalls the disks of most of the shard's servers. Gives the server that took the push. */
+    private IndexNode logPushThatCannotCommit() {
         var groups = cluster.node().topology().groups();
         List<String> stalled = shard.stream()
                 .map(spared ->
@@ -95,11 +97,41 @@ class PushOnItsWayTest {
         stalled.forEach(name -> cluster.machine(name).disk().setHung(true));
         var _ = TokenHolder.FIRST.at(node, at -> push(at, 9));
         cluster.sim.runFor(Duration.ofMillis(100));
+        return node;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPushKeysEndIsNotAcknowledgedWhileAShardCouldStillCommitAnOldPush(boolean byNewSecret) {
+        IndexNode node = logPushThatCannotCommit();
+        Supplier<CompletableFuture<?>> end = () -> byNewSecret
+                ? node.admin().putKey(new ApiKey("feed", "new", 0, "north"))
+                : node.admin().deleteKey("feed");
+
+        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the key's old secret has ended, but");
+        assertThat(node.topology().keyWithHash("hash of feed")).isNull();
+        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the key's old secret has ended, but");
+
+        shard.forEach(name -> cluster.machine(name).disk().setHung(false));
+        cluster.settle();
+        cluster.await(end.get().thenApply(_ -> true));
+    }
+
+    @Test
+    void anAppsKeyIsRevokedWithoutWaitingForAShard() {
+        cluster.await(cluster.admin().putKey(new ApiKey("app", "hash of app", 5, "")));
+
+        assertThat(cluster.await(logPushThatCannotCommit().admin().deleteKey("app"))).isTrue();
+    }
+
+    @Test
+    void aTokensReplacementIsNotAcknowledgedWhileAShardCouldStillCommitAnOldPush() {
+        IndexNode node = logPushThatCannotCommit();
 
         assertThat(cluster.refusal(node.admin().setOperatorTokenHash("new")))
                 .hasMessageStartingWith("the token is replaced, but writes");
 
-        stalled.forEach(name -> cluster.machine(name).disk().setHung(false));
+        shard.forEach(name -> cluster.machine(name).disk().setHung(false));
         cluster.settle();
         cluster.await(new TokenHolder("new").at(node, at -> at.admin().setOperatorTokenHash("new")));
     }

@@ -48,11 +48,13 @@ class QueuedPushOfRevokedKeyTest {
         RequestArrival withKey = new RequestArrival(node.clock(), 0, _ -> requireKey(node), RequestArrival.Terms.NONE);
         CompletableFuture<?> queued = withKey.during(() -> push(node, 9));
         cluster.sim.runFor(Duration.ofMillis(100));
-        assertThat(cluster.await(node.admin().deleteKey("feed"))).isTrue();
+        CompletableFuture<Boolean> revoked = node.admin().deleteKey("feed");
+        cluster.sim.runFor(Duration.ofMillis(100));
         assertThat(node.topology().key("feed")).isNull();
         assertThat(queued).isNotDone();
 
         stalled.forEach(name -> cluster.machine(name).disk().setHung(false));
+        assertThat(cluster.await(revoked)).isTrue();
         cluster.await(queued.handle((_, _) -> true));
     }
 
