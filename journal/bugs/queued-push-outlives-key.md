@@ -16,7 +16,7 @@ A dropped push becomes one for no sensor, which every release applies alike. So 
 A fence of a metadata version alone would refuse valid keys' pushes from any server that is cut off from the metadata. So [the fence](replaced-token-saves-models.md) refuses only if the leader is behind too.
 
 **A push that is already logged** cannot be taken back, since another replica may have applied it. So revoking a push key, or giving it a new secret, waits for the shards as the token's replacement does, and nothing is saved after its 200. A repeat waits again. An app's key waits for nothing.
-One case is left. If a request turns a push key into an app's key and gets the 503, its repeat finds no sign that the key could push, and does not wait.
+The repeat of a request that turned a push key into an app's key finds no sign that the key could push. So it waits because it says `"push": ""`.
 
 **Tests.** `QueuedPushOfRevokedKeyTest` for the first step, and `PushOnItsWayTest` for the others. The latter also saves a held push when another key of its gateway is revoked.
 

@@ -10,7 +10,7 @@ An independent check found it on real processes, and `lab/bugs/recovery/replaced
 
 **Cause:** ModelWriter.tryAll stamps the directory's row, and then sends the model to its shard with no intent. So Directory.fenceAndFinish has nothing to finish, settleLogs finds nothing in the log, and the shard checks no token.
 
-**Fix.** An upload of a sensor's or a kind's model names its token by its hash, and the shard's leader judges that as it logs the entry, as it does for pushes (`Senders`). The leader logs no new field, so no cluster version is needed. A leader of 0.3.0 judges nothing, so this holds once all servers are upgraded.
+**Fix.** An upload of a sensor's or a kind's model names its token by its hash, and the shard's leader judges that as it logs the entry, as it does for pushes (`Senders`). The leader logs no new field, so no cluster version is needed. A leader of 0.3.0 logs the field, which every release ignores as it applies the entry. It judges nothing, so this holds once all servers are upgraded.
 
 A leader may be cut off from the metadata too. So the replacement now closes every shard to older metadata, and a leader refuses a write if neither its own copy nor the sender's is that new. A second entry then waits out what was logged before the closing was applied.
 

@@ -62,8 +62,12 @@ public interface Admin {
     /** Adds a key, or replaces the one with its name. */
     CompletableFuture<Void> putKey(ApiKey key);
 
-    /** Saves the key that {@code change}, applied perhaps more than once, makes of the one with that name, and gives it. */
-    CompletableFuture<ApiKey> changeKey(String name, Function<Optional<ApiKey>, ApiKey> change);
+    /**
+     * Saves the key that {@code change}, applied perhaps more than once, makes of the one with that name, and gives it.
+     *
+     * @param forbidsPushes whether the request says that the key may not push. It may repeat one that took that right away.
+     */
+    CompletableFuture<ApiKey> changeKey(String name, boolean forbidsPushes, Function<Optional<ApiKey>, ApiKey> change);
 
     /** Adds a backup's key, unless its name is in use, or that or its secret was revoked. Says whether the cluster then has it. */
     CompletableFuture<Boolean> restoreKey(ApiKey key);

@@ -1,7 +1,5 @@
 package org.harbinger.index.admin;
 
-import org.harbinger.index.metadata.wire.KeyEntry;
-import org.harbinger.index.calls.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,12 +9,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
+import org.harbinger.index.metadata.wire.KeyEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param endPushes completes once no push can be saved by a secret that the given metadata lacks. It may fail after the write is
  *     saved, so a write that could be the repeat of such a one waits for it too.
  */
-record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline, Function<Topology, CompletableFuture<Void>> endPushes) {
-    CompletableFuture<ApiKey> change(Function<Optional<ApiKey>, ApiKey> change) {
+record KeyWriter(
+        MetadataWriter writer,
+        String name,
+        RetryDeadline deadline,
+        Function<Topology, CompletableFuture<Void>> endPushes) {
+    CompletableFuture<ApiKey> change(boolean forbidsPushes, Function<Optional<ApiKey>, ApiKey> change) {
         AtomicReference<@Nullable ApiKey> saved = new AtomicReference<>();
         AtomicBoolean mayEndPushes = new AtomicBoolean();
         return writer.edit(deadline, seen -> {
@@ -37,11 +41,13 @@ record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline, Fun
                                     ? old
                                     : change.apply(Optional.ofNullable(old));
                     saved.set(key);
-                    mayEndPushes.compareAndSet(false, old != null && (key.equals(old) || !key.secretHash().equals(old.secretHash())) && isPushSecret(seen));
+                    boolean endsSecretOrRepeats =
+                            old != null && (key.equals(old) || !key.secretHash().equals(old.secretHash()));
+                    mayEndPushes.compareAndSet(false, endsSecretOrRepeats && (forbidsPushes || isPushSecret(seen)));
                     return edit(seen, key);
                 })
                 .thenCompose(now -> mayEndPushes.get() ? endPushes.apply(now) : Futures.done())
-.thenApply(_ -> Objects.requireNonNull(saved.get()));
+                .thenApply(_ -> Objects.requireNonNull(saved.get()));
     }
 
     /** As in {@link Admin#restoreKey}. */
@@ -70,15 +76,19 @@ record KeyWriter(MetadataWriter writer, String name, RetryDeadline deadline, Fun
                     return edit(seen, null);
                 })
                 .thenCompose(now -> isPushSecret(now) ? endPushes.apply(now) : Futures.done())
-.thenApply(_ -> existed.get());
+                .thenApply(_ -> existed.get());
     }
 
     /** Whether this name's last secret may push under any name, or could until it was revoked. */
     private boolean isPushSecret(Topology seen) {
-        List<KeyEntry> keys = seen.since(0).getEntriesList().stream().filter(Entry::hasKey).map(Entry::getKey).toList();
+        List<KeyEntry> keys = seen.since(0).getEntriesList().stream()
+                .filter(Entry::hasKey)
+                .map(Entry::getKey)
+                .toList();
         return keys.stream()
                 .filter(named -> named.getName().equals(name))
-                .flatMap(named -> keys.stream().filter(key -> key.getSecretHash().equals(named.getSecretHash())))
+                .flatMap(
+                        named -> keys.stream().filter(key -> key.getSecretHash().equals(named.getSecretHash())))
                 .anyMatch(key -> !key.getPushGateway().isEmpty());
     }
 

@@ -162,12 +162,14 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<Void> putKey(ApiKey key) {
-        return Futures.discard(changeKey(key.name(), _ -> key));
+        return Futures.discard(changeKey(key.name(), false, _ -> key));
     }
 
     @Override
-    public CompletableFuture<ApiKey> changeKey(String name, Function<Optional<ApiKey>, ApiKey> change) {
-        return metadata.serve(deadline -> keyWriter(name, deadline).change(change.andThen(this::allowed)));
+    public CompletableFuture<ApiKey> changeKey(
+            String name, boolean forbidsPushes, Function<Optional<ApiKey>, ApiKey> change) {
+        return metadata.serve(
+                deadline -> keyWriter(name, deadline).change(forbidsPushes, change.andThen(this::allowed)));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.harbinger.index.directory;
 
-import org.harbinger.index.shard.wire.Uploader;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +33,7 @@ import org.harbinger.index.shard.wire.RowResult;
 import org.harbinger.index.shard.wire.RowStatus;
 import org.harbinger.index.shard.wire.UploadKindModel;
 import org.harbinger.index.shard.wire.UploadModels;
+import org.harbinger.index.shard.wire.Uploader;
 
 /**
  * Uploads models. They need no intent, since they go to one shard, and one that has frozen the sensor turns them away.
@@ -88,7 +88,8 @@ final class ModelWriter {
             List<Addressed> addressed = address(uploads, found, stamped);
             Command.Builder signed = signedFor(deadline);
             addressed.forEach(row -> sent.add(row.upload.getId()));
-            return shards.tryWrite(addressed, Addressed::home, batch -> signed.clone().setUploadModels(rowsOf(batch)))
+            return shards.tryWrite(
+                            addressed, Addressed::home, batch -> signed.clone().setUploadModels(rowsOf(batch)))
                     .thenApply(results -> outcomes(stamped, results.iterator()));
         });
     }
@@ -158,7 +159,9 @@ final class ModelWriter {
                     return List.of(Entries.of(known));
                 })
                 .thenCompose(_ -> shards.submitToAll(
-                        kind, group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get()), deadline), deadline))
+                        kind,
+                        group -> submitShared(group, kind, model, Objects.requireNonNull(basis.get()), deadline),
+                        deadline))
                 .thenAccept(replies -> replies.stream()
                         .flatMap(reply -> reply.getRowsList().stream())
                         .filter(row -> row.getStatus() == RowStatus.ROW_STATUS_INVALID)
@@ -168,7 +171,8 @@ final class ModelWriter {
     }
 
     /** A kind keeps its first shard for life, so another one means that the kind was deleted and put again. */
-    private CompletableFuture<Applied> submitShared(long group, String kind, ByteString model, Topology basis, RetryDeadline deadline) {
+    private CompletableFuture<Applied> submitShared(
+            long group, String kind, ByteString model, Topology basis, RetryDeadline deadline) {
         if (writer.metadata().topology().group(basis.shardAt(kind, 0).group()) == null) {
             throw new Refusal(Refusal.Code.UNAVAILABLE, "kind " + kind + " was deleted meanwhile");
         }

@@ -28,7 +28,8 @@ record Senders(Topology metadata, long leastVersion) {
             .toList();
 
     /** Gives the command to log, or null. Whatever is left out is tried again by its server, which judges it anew. */
-    @Nullable ByteString withoutRevoked(ByteString bytes) {
+    @Nullable
+    ByteString withoutRevoked(ByteString bytes) {
         if (bytes.startsWith(Pushes.OBSERVE_TAG)) {
             return withoutRevoked(Futures.parse(Command.parser(), bytes).getObserve().toBuilder());
         }

@@ -22,18 +22,21 @@ class ModelOnItsWayTest {
         cluster.await(cluster.registry().put(new Sensor("d", TestCluster.KIND, "north", 51.5, -0.12, "", 0, 0, false)));
         cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 3, cluster.sim.nowMillis())), "north"));
         List<String> metadata = cluster.settle().groups().getFirst().members();
-        List<String> shard = cluster.node().topology().shardsOf(TestCluster.KIND).getFirst().members();
+        List<String> shard =
+                cluster.node().topology().shardsOf(TestCluster.KIND).getFirst().members();
         String late = cluster.running().stream()
                 .filter(name -> !shard.contains(name) && !metadata.contains(name))
                 .findFirst()
                 .orElseThrow();
         var steady = cluster.node(metadata.getFirst());
-        var upload = new Registry.ModelUpload("d", cluster.await(steady.registry().get("d")).model());
+        var upload = new Registry.ModelUpload(
+                "d", cluster.await(steady.registry().get("d")).model());
 
         TokenHolder token = TokenHolder.FIRST;
         boolean finishedFirst = false;
         for (int micros = 0; !finishedFirst; micros += 500) {
-            CompletableFuture<?> sent = token.at(cluster.node(late), at -> at.registry().putModel(upload));
+            CompletableFuture<?> sent =
+                    token.at(cluster.node(late), at -> at.registry().putModel(upload));
             cluster.sim.runFor(Duration.ofNanos(1_000L * micros));
             finishedFirst = sent.isDone();
             assertThat(sent).isNotCompletedExceptionally();
@@ -48,7 +51,9 @@ class ModelOnItsWayTest {
             cluster.await(sent.handle((_, _) -> true));
             cluster.settle();
 
-            assertThat(cluster.await(steady.registry().get("d")).modelVersion()).as("paused after %d µs", micros).isEqualTo(version);
+            assertThat(cluster.await(steady.registry().get("d")).modelVersion())
+                    .as("paused after %d µs", micros)
+                    .isEqualTo(version);
         }
     }
 }

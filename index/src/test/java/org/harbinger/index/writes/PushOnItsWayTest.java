@@ -1,12 +1,11 @@
 package org.harbinger.index.writes;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A key or the token ends after a push has left its server's queue. */
 @Tag("fast")
@@ -118,10 +118,21 @@ class PushOnItsWayTest {
     }
 
     @Test
+    void theRepeatOfTurningAPushKeyIntoAnAppsKeyWaitsForTheShardsToo() {
+        IndexNode node = logPushThatCannotCommit();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(cluster.refusal(node.admin().changeKey("feed", true, _ -> new ApiKey("feed", "new", 5))))
+                    .hasMessageStartingWith("the key's old secret has ended, but");
+        }
+    }
+
+    @Test
     void anAppsKeyIsRevokedWithoutWaitingForAShard() {
         cluster.await(cluster.admin().putKey(new ApiKey("app", "hash of app", 5, "")));
 
-        assertThat(cluster.await(logPushThatCannotCommit().admin().deleteKey("app"))).isTrue();
+        assertThat(cluster.await(logPushThatCannotCommit().admin().deleteKey("app")))
+                .isTrue();
     }
 
     @Test

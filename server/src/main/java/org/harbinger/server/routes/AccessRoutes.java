@@ -84,7 +84,7 @@ public final class AccessRoutes {
             throw Refusal.invalid("push", push + " is not a gateway here; add it first");
         }
         // The hash is chosen from the map that the write is conditional on, or it could be one revoked since.
-        ApiKey key = request.write(() -> admin.changeKey(name, old -> {
+        ApiKey key = request.write(() -> admin.changeKey(name, "".equals(push), old -> {
             String hash = givenHash
                     .or(() -> old.filter(_ -> keepSecret).map(ApiKey::secretHash))
                     .orElse(freshHash);
