@@ -81,8 +81,11 @@ public final class Split {
                                 .addAllServers(child.getMembersList())));
     }
 
-    public static Command.Builder activate(long parentChange) {
-        return Command.newBuilder().setActivate(Activate.newBuilder().setParentChange(parentChange));
+    public static Command.Builder activate(Applied dropped) {
+        Activate.Builder activate =
+                Activate.newBuilder().setParentChange(dropped.getInfo().getChange());
+        return Command.newBuilder()
+                .setActivate(dropped.hasSteps() ? activate.setParentSteps(dropped.getSteps()) : activate);
     }
 
     static boolean isUnfinished(@Nullable GroupEntry group) {
@@ -138,8 +141,7 @@ public final class Split {
                         built -> built.getInfo().getToCell() > atCell,
                         MOST_POLLS))
                 .thenCompose(_ -> shards.submit(parent, drop(child)))
-                .thenCompose(dropped ->
-                        shards.submit(child.getId(), activate(dropped.getInfo().getChange())))
+                .thenCompose(dropped -> shards.submit(child.getId(), activate(dropped)))
                 .thenCompose(active -> metadata.edit(seen -> handOver(seen, child.getId()))
                         .thenApply(topology -> {
                             LOG.info(

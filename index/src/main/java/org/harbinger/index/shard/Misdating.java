@@ -4,6 +4,8 @@ import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.ClockSteps;
 
 /**
  * Gets rid of dates that a wrong clock gave. An observation that is dated in the future would pass for new when that time came, and the
@@ -13,6 +15,9 @@ import org.harbinger.index.shard.Observation.Source;
  * its last reading is dated by its history, and stays as it is.
  */
 public final class Misdating {
+    /** A sensor that arrives later than this after a step was not on its way then. */
+    private static final long LONGEST_MOVE_MILLIS = 900_000;
+
     private Misdating() {}
 
     /** Whether a server has dated any observation later than clocks may differ. It scans the shard only if one may have. */
@@ -45,42 +50,101 @@ public final class Misdating {
      * not hold then, which may be younger than the step, or of a cluster that the server had yet to join.
      */
     public static boolean missed(ShardState state, long sinceNanos, long sinceMillis, long nowMillis) {
-        long undatedMillis = state.time.getUndatedAtMs();
         return state.saferRules
                 && state.heldSinceNanos - sinceNanos <= 0
-                && (undatedMillis < sinceMillis - EvidenceAge.SKEW_MILLIS
-                        || undatedMillis > nowMillis + EvidenceAge.SKEW_MILLIS);
+                && isOutside(state.time.getUndatedAtMs(), sinceMillis, nowMillis);
     }
 
     /** The cluster's time has stepped forward. Earlier dates make evidence too old, which is safe, but not for its order. */
     static void allowForGain(ShardState state, long gainedMillis) {
-        state.time = state.time.toBuilder().clearGatewayClock().build();
+        ClockSteps steps = state.time.getSteps();
+        note(state, steps.toBuilder().setGainedMs(steps.getGainedMs() + gainedMillis));
         IntStream.range(0, state.table.slots())
-                .filter(state::owns)
+                .filter(state.table::isLive)
                 .forEach(slot -> ReadingOrder.allowForGain(state, slot, gainedMillis));
     }
 
     /** shard.proto explains {@code sparesPushes}. */
     static void undate(ShardState state, boolean sparesPushes) {
+        state.time =
+                state.time.toBuilder().setUndatedAtMs(state.time.getWallMs()).build();
+        if (state.saferRules) {
+            ClockSteps steps = state.time.getSteps();
+            note(
+                    state,
+                    steps.toBuilder()
+                            .setBack(steps.getBack() + 1)
+                            .setFarBack(steps.getFarBack() + (sparesPushes ? 0 : 1)));
+        }
+        IntStream.range(0, state.table.slots())
+                .filter(state.saferRules ? state.table::isLive : state::owns)
+                .forEach(slot -> undate(state, slot, sparesPushes));
+    }
+
+    /** No gateway's clock must show this step again. */
+    private static void note(ShardState state, ClockSteps.Builder steps) {
         state.time = state.time.toBuilder()
-                .setUndatedAtMs(state.time.getWallMs())
+                .setSteps(steps.setAtMs(state.time.getWallMs()))
                 .clearGatewayClock()
                 .build();
-        IntStream.range(0, state.table.slots()).filter(state::owns).forEach(slot -> {
-            boolean spared = sparesPushes && restsOnPush(state, slot);
-            boolean restsOnReading = !spared && restsOnReading(state, slot);
-            state.unvouch(slot);
-            if (state.saferRules && !spared) {
-                keepOrder(state, slot);
+    }
+
+    /** For a split's child, whose image may be from before its parent's last steps. It has taken no evidence of its own yet. */
+    static void catchUp(ShardState child, ClockSteps parents) {
+        ClockSteps own = child.time.getSteps();
+        boolean far = parents.getFarBack() > own.getFarBack();
+        boolean back = far || parents.getBack() > own.getBack();
+        long gainedMillis = parents.getGainedMs() - own.getGainedMs();
+        if (!child.saferRules || (!back && gainedMillis <= 0)) {
+            return;
+        }
+        child.time = child.time.toBuilder().setWallMs(parents.getAtMs()).build();
+        if (back) {
+            undate(child, !far);
+        }
+        if (gainedMillis > 0) {
+            allowForGain(child, gainedMillis);
+        }
+    }
+
+    /** For a sensor that has arrived. It may have left its last shard before that allowed for the step that this one has. */
+    static void catchUp(ShardState state, int slot, Carried carried) {
+        ClockSteps steps = state.time.getSteps();
+        long nowMillis = state.time.getWallMs();
+        if (carried.hasSteppedAtMs()
+                && steps.getAtMs() != 0
+                && nowMillis - steps.getAtMs() < LONGEST_MOVE_MILLIS
+                && isOutside(carried.getSteppedAtMs(), steps.getAtMs(), nowMillis)) {
+            if (steps.getBack() > 0) {
+                undate(state, slot, steps.getFarBack() == 0);
             }
-            state.arms.set(slot, null);
-            state.openCharges.computeIfPresent(
-                    state.table.id(slot),
-                    (_, open) -> open.toBuilder().setSuperseded(true).build());
-            if (restsOnReading) {
-                state.keepOnlyHabits(slot);
-            }
-        });
+            ReadingOrder.allowForGain(state, slot, steps.getGainedMs());
+        }
+    }
+
+    private static boolean isOutside(long millis, long fromMillis, long toMillis) {
+        return millis < fromMillis - EvidenceAge.SKEW_MILLIS || millis > toMillis + EvidenceAge.SKEW_MILLIS;
+    }
+
+    private static void undate(ShardState state, int slot, boolean sparesPushes) {
+        boolean spared = sparesPushes && restsOnPush(state, slot);
+        boolean restsOnReading = !spared && restsOnReading(state, slot);
+        state.unvouch(slot);
+        if (!spared && !state.owns(slot) && state.pushNumbers.isWaiting(slot)) {
+            // Only its next owner may give the push a number, and until then only the model holds its value.
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+            ReadingOrder.undate(state, slot);
+            restsOnReading = false;
+        } else if (state.saferRules && !spared) {
+            keepOrder(state, slot);
+        }
+        state.arms.set(slot, null);
+        state.openCharges.computeIfPresent(
+                state.table.id(slot),
+                (_, open) -> open.toBuilder().setSuperseded(true).build());
+        if (restsOnReading) {
+            state.keepOnlyHabits(slot);
+        }
     }
 
     private static boolean restsOnPush(ShardState state, int slot) {

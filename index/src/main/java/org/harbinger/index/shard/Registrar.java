@@ -251,6 +251,7 @@ final class Registrar {
         }
         if (row.hasCarried()) {
             forgetIfElsewhere(slot, row.getCarried(), command);
+            Misdating.catchUp(state, slot, row.getCarried());
         }
         // A first version, as from a backup, was nowhere before.
         if (row.hasCarried() && row.getVersion() > 1 && !row.getIsNew()) {
@@ -316,7 +317,11 @@ final class Registrar {
         }
         note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
         table.setFlag(slot, SensorTable.FROZEN, true);
-        return RowResult.newBuilder().setCarried(carried(slot)).build();
+        Carried.Builder carried = carried(slot).toBuilder();
+        if (state.saferRules) {
+            carried.setSteppedAtMs(state.time.getSteps().getAtMs());
+        }
+        return RowResult.newBuilder().setCarried(carried).build();
     }
 
     private RowResult depart(Leaver leaver) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.harbinger.cluster.StateMachine;
+import org.harbinger.index.shard.wire.Activate;
 import org.harbinger.index.shard.wire.Adopt;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
@@ -98,6 +99,20 @@ final class Splitting {
             }
             kept.addSuccessor(successor);
             takeOver.accept(kept);
+        }
+    }
+
+    /** Adds what {@link #activate} needs to the result of a drop. */
+    static Applied.Builder tellChild(ShardState parent, Applied.Builder result) {
+        return parent.time.hasSteps() ? result.setSteps(parent.time.getSteps()) : result;
+    }
+
+    static void activate(ShardState child, Activate activate) {
+        if (child.awaitsActivation) {
+            child.table.publish(Math.max(child.table.change(), activate.getParentChange()));
+            child.awaitsActivation = false;
+            child.writableToCell = child.contents.toCell();
+            Misdating.catchUp(child, activate.getParentSteps());
         }
     }
 

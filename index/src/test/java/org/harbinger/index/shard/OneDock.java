@@ -170,6 +170,16 @@ final class OneDock {
         contacts(Contacts.newBuilder().setUndates(true));
     }
 
+    void stepClockForward(long millis) {
+        nowMillis += millis;
+        contacts(Contacts.newBuilder().setGainedMs(millis));
+    }
+
+    /** An entry that only gives the time. */
+    void tick() {
+        contacts(Contacts.newBuilder());
+    }
+
     /** Lets time pass, and shows a push that is then due. */
     void run(long millis) {
         nowMillis += millis;

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Small cases of the order of readings. {@link TrueOrderTest} has random ones. */
 @Tag("fast")
@@ -235,37 +234,31 @@ class ReadingOrderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesAFrozenReading() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("frozen", false);
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesAFrozenWaitingPush() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("frozen", true);
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesASealedReading() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("sealed", false);
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesASealedWaitingPush() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("sealed", true);
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesAMovingReading() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("on its way", false);
     }
 
     @Test
-    @ExpectedToFail(value = "a shard undates only the sensors that it owns", withExceptions = AssertionError.class)
     void aStepUndatesAMovingWaitingPush() {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("on its way", true);
     }
