@@ -80,6 +80,7 @@ public final class Readings {
         Observation answer = answerIn(state, slot, close, askedMillis);
         state.locationEpochs.correct(slot, answer.heardMillis());
         Observation seen = ifUsable(state, slot, close, answer);
+        noteSilenceSinceOut(table, slot, seen == null);
         if (seen == null) {
             planner.onOutcome(slot, Double.NaN, askedMillis);
             miss(table, slot);
@@ -110,6 +111,18 @@ public final class Readings {
             ShownReadings.store(
                     state, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
         }
+    }
+
+    /** After two unanswered reads in a row, an "out of service" loses its date, and so rejects the sensor no longer. */
+    private static void noteSilenceSinceOut(SensorTable table, int slot, boolean unanswered) {
+        if (!table.has(slot, SensorTable.ANSWERED_OUT)) {
+            return;
+        }
+        TimeInterval said = table.outOfServiceTime(slot);
+        if (unanswered && said.isDated() && table.has(slot, SensorTable.MISSED_SINCE_OUT)) {
+            table.setOutOfServiceTime(slot, TimeInterval.noLaterThan(said.latestMillis()));
+        }
+        table.setFlag(slot, SensorTable.MISSED_SINCE_OUT, unanswered);
     }
 
     /** Gives the forecasts a value that a probe brought. */

@@ -23,7 +23,8 @@ public final class SavedOrders {
         if (!carried.hasNewest()) {
             return NONE;
         }
-        SavedOrder.Builder saved = SavedOrder.newBuilder().setNewest(carried.getNewest());
+        SavedOrder.Builder saved =
+                SavedOrder.newBuilder().setNewest(carried.getNewest()).setMissedSinceOut(carried.getMissedSinceOut());
         if (carried.hasOutOfServiceAt()) {
             saved.setOutOfServiceAt(carried.getOutOfServiceAt());
         }
@@ -66,7 +67,7 @@ public final class SavedOrders {
 
     /** Replaces the order that a tombstone left, since the readings are the backup's too. */
     public static void restore(SavedOrder saved, Carried.Builder carried) {
-        carried.clearNewest();
+        carried.clearNewest().setMissedSinceOut(saved.getMissedSinceOut() && carried.getAnsweredOut());
         if (saved.hasNewest()) {
             carried.setNewest(saved.getNewest());
         }

@@ -64,6 +64,8 @@ record SensorRows(
                 .setModelVersion((int) modelVersions.get(slot))
                 .setMisses(table.misses(slot))
                 .setAnsweredOut(table.has(slot, SensorTable.ANSWERED_OUT))
+                .setMissedSinceOut(
+                        table.has(slot, SensorTable.ANSWERED_OUT) && table.has(slot, SensorTable.MISSED_SINCE_OUT))
                 .setModelOutdated(table.has(slot, SensorTable.OUTDATED));
         OpenCharge open = openCharges.get(id);
         if (open != null) {

@@ -244,6 +244,7 @@ public final class ShardState {
         if (sameKind) {
             table.setMisses(slot, carried.getMisses());
             table.setFlag(slot, SensorTable.ANSWERED_OUT, carried.getAnsweredOut());
+            table.setFlag(slot, SensorTable.MISSED_SINCE_OUT, carried.getMissedSinceOut());
             table.setFlag(slot, SensorTable.OUTDATED, carried.getModelOutdated());
             if (carried.hasReading()) {
                 LastReading reading = carried.getReading();

@@ -29,7 +29,7 @@ final class ShownReadings {
 
     /** The newest that is known of the sensor is the last value in its model. */
     static void storeInService(SensorTable table, int slot) {
-        table.setFlag(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED, false);
+        table.setFlag(slot, SensorTable.ANSWERED_OUT | SensorTable.MISSED_SINCE_OUT | SensorTable.OUTDATED, false);
         table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
     }
 }

@@ -50,7 +50,7 @@ class EveryFieldTest {
               newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }
             }""", """
             id: "unread" device: "post" out_of_service: true carried {
-              debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
+              debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true missed_since_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
               out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
               reporting { unseen_arm: 1 }
             }""");
@@ -71,7 +71,7 @@ class EveryFieldTest {
 
     private static final String SAID =
             "carried.reading carried.model carried.model_outdated carried.misses carried.answered_out"
-                    + " carried.out_of_service_at carried.moved_at_ms ";
+                    + " carried.missed_since_out carried.out_of_service_at carried.moved_at_ms ";
 
     /** It is learnt again from the next few pushes. */
     private static final String SCHEDULE = "carried.pushed.period_ms carried.pushed.trust ";

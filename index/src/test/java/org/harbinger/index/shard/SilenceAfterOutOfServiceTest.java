@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.shard.OneDock.OUT;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The replica restarts after every read. */
 class SilenceAfterOutOfServiceTest {
@@ -14,7 +13,6 @@ class SilenceAfterOutOfServiceTest {
     private final OneDock dock = new OneDock();
 
     @Test
-    @ExpectedToFail("its misses count its answers too, so they cannot show that it has fallen silent")
     void twoUnansweredReadsInARowLeaveItUnchecked() {
         read(OUT, NOTHING, NOTHING);
         assertThat(dock.evidence()).isEqualTo("unchecked");
@@ -34,7 +32,6 @@ class SilenceAfterOutOfServiceTest {
     }
 
     @Test
-    @ExpectedToFail("its misses count its answers too, so they cannot show that it has fallen silent")
     void aValueFromBeforeItClosedIsStillTooOld() {
         long beforeMillis = dock.nowMillis - 60_000;
         read(OUT, NOTHING, NOTHING);
