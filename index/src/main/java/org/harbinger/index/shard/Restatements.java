@@ -136,7 +136,7 @@ final class Restatements {
     /** Whether something is known that may be later, other than a closure which the push takes back. */
     private static boolean isOutdated(ShardState state, int slot, NewestObservation known, Push push) {
         long takenMillis = push.getTakenAtMs();
-        boolean replacesClosure = Float.isNaN(known.value()) && (push.getReopens() || !push.hasValue());
+        boolean replacesClosure = Float.isNaN(known.value()) && push.getReopens();
         return takenMillis < state.contents.forecaster().lastReadMillis(slot)
                 || (!replacesClosure && takenMillis < state.uplinks.lastMillis(slot));
     }

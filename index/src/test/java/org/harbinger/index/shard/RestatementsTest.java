@@ -8,6 +8,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestatementsTest {
     private final OneDock dock = new OneDock();
 
+    /** Each line of a backlog holds as of its arrival. In the second case, its fault is a copy of the closure. */
+    @ParameterizedTest
+    @ValueSource(longs = {120_000, 0})
+    void aBacklogWithAFaultDoesNotUndoALaterClosure(long faultEarlierMillis) {
+        long brokeMillis = dock.nowMillis;
+        dock.push(OneDock.OUT, brokeMillis, brokeMillis);
+        dock.run(25_000);
+
+        dock.push(12, brokeMillis - 180_000, dock.nowMillis - 2);
+        dock.push(OneDock.OUT, brokeMillis - faultEarlierMillis, dock.nowMillis - 1);
+        dock.push(12, brokeMillis - 60_000, dock.nowMillis);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {12, OneDock.OUT})
     void aPushFromBeforeTheUpgradeIsPutInDoubtButNotReplaced(double old) {
