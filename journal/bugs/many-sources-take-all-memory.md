@@ -1,13 +1,22 @@
-# The ordinary pushes of 400 sources take all the memory for requests, and get a quiet app and `/metrics` refused with 429 (open)
+# The ordinary pushes of 400 sources took all the memory for requests, and got a quiet app and `/metrics` refused with 429
 
-An independent check found it on real processes, and `lab/bugs/limits/many_sources_take_all_memory.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes. `lab/bugs/limits/many_sources_take_all_memory.py` shows it. It broke P68: only callers over their share get a 429.
 
-**Promise:** P68 (only callers over their share get a 429).
+**How it showed.** 400 keys pushed 300 readings at a time to a server of 256 MB. An app with no other request under way had 37 of 56 searches refused, and `/metrics` 24 of 56.
 
-**Steps:** those of many_sources_take_all_slots.py, on a heap of 256 MB, with 400 keys and 300 readings in each push. With --control the connections share one key.
+**Cause.** In `ByteBudget` a caller had to leave free only a part of what it held itself. So a crowd of small callers left about one of their own requests free, and anything larger was refused. Many apps' searches or watches could do the same.
 
-**Expected:** only the busy sources are refused. Got: 429s for callers that have no other request under way.
+**Fix.** Callers are counted in three crowds: sources, apps' requests and watches. A caller must also leave free a part of what the rest of its crowd holds: 3/16 for pushes and small requests, 4/16 for large searches, 5/16 for watches and 2/16 for connections.
+One that holds less than the rest do on average must leave less, in proportion. So a full crowd stops at about five sixths of what it could take. The rest serves the other crowds, the operator, `/metrics`, and its own modest members.
 
-Likely cause: in ByteBudget each caller's share is of what the others leave, so enough callers use it all up. HandlerSlots now assures each caller of a few slots, but nothing assures it of the memory for them.
+| Other option | Why not |
+|---|---|
+| A fixed amount that each caller is assured of, as for handlers | With 400 callers it would be some 40 kB, which is less than one search. |
+| Only the rule on averages, with one crowd | The quiet app's search and `/metrics` are larger than one push, so they would still be refused. |
+| Counting watches with their apps' requests | Others' watches could then refuse a watch's searches on an idle server, which would leave it blind. |
 
-**What was tried.** No fix yet. The script is expected to fail.
+An app that holds more than its busy fellows do on average can still be refused while they fill the memory. It is then over its share.
+
+**Test.** `ByteBudgetTest`. Seven of its eight cases fail without the rule. The script now gets 65 replies of 65 for each caller.
+
+**Cost.** With more than three busy callers of one sort, a sixth to a quarter of the memory is kept from them. Each charge updates two more shared counters, which was not timed.

@@ -33,9 +33,19 @@ final class ExchangeMemory {
         if (access != Route.Access.ANYONE) {
             onOperatorsRoute = access.isOperatorOnly();
             byOperator = onOperatorsRoute || caller.equals(ApiKey.OPERATOR);
-            charge = charge.movedTo(caller, onOperatorsRoute ? ByteBudget.Share.OPERATOR : ByteBudget.Share.SMALL);
-            footprint.usedBy(caller, onOperatorsRoute ? ByteBudget.Share.OPERATOR : ByteBudget.Share.CONNECTION);
+            if (onOperatorsRoute) {
+                moveTo(caller, ByteBudget.Share.OPERATOR, ByteBudget.Share.OPERATOR);
+            } else if (access == Route.Access.PUSHER) {
+                moveTo(caller, ByteBudget.Share.PUSH, ByteBudget.Share.PUSH_CONNECTION);
+            } else {
+                moveTo(caller, ByteBudget.Share.SMALL, ByteBudget.Share.CONNECTION);
+            }
         }
+    }
+
+    private void moveTo(String caller, ByteBudget.Share ofRequest, ByteBudget.Share ofConnection) {
+        charge = charge.movedTo(caller, ofRequest);
+        footprint.usedBy(caller, ofConnection);
     }
 
     /** Charges for the request's head, or refuses the request. */
