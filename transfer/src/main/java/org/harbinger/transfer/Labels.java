@@ -27,6 +27,9 @@ final class Labels {
     /** In a hash, marks a word that is unlikely to be a row's own name. */
     private static final int NO_DIGIT = 1;
 
+    /** In a hash, marks a number, which may as well be a measure, such as a signal's strength. */
+    private static final int NO_LETTER = 2;
+
     /** These often name the quantity, but may also name a row or a place, so they count only if they differ within a sensor. */
     private static final Set<String> LIKELY_NAMES =
             Set.of("field", "key", "series", "topic", "measurement", "attribute", "signal");
@@ -36,7 +39,14 @@ final class Labels {
 
     /** The rows under one word. Four in five of their values lie from {@code low} to {@code high}. */
     private record Run(
-            long line, long fromMillis, long toMillis, boolean isSteady, boolean varies, double low, double high) {
+            boolean isNumbered,
+            long line,
+            long fromMillis,
+            long toMillis,
+            boolean isSteady,
+            boolean varies,
+            double low,
+            double high) {
         boolean isBeside(Run other) {
             long sharedMillis = Math.min(toMillis, other.toMillis) - Math.max(fromMillis, other.fromMillis);
             return 2 * sharedMillis > Math.min(toMillis - fromMillis, other.toMillis - other.fromMillis);
@@ -56,7 +66,9 @@ final class Labels {
             String text = row.others().get(index);
             int position = layout.others().get(index);
             ColumnName name = layout.names().get(position);
-            if (!isWord(text, name) || layout.filters().containsKey(position)) {
+            if (!isWord(text, name)
+                    || text.equals(row.text(Column.VALUE))
+                    || layout.filters().containsKey(position)) {
                 continue;
             }
             if (columns.size() < MOST_COLUMNS && !columns.contains(name)) {
@@ -64,16 +76,19 @@ final class Labels {
             }
             int column = columns.indexOf(name);
             if (column >= 0) {
-                hashes[column] = text.hashCode() << 1 | (text.chars().anyMatch(Character::isDigit) ? 0 : NO_DIGIT);
+                hashes[column] = text.hashCode() << 2
+                        | (text.chars().anyMatch(Character::isDigit) ? 0 : NO_DIGIT)
+                        | (text.chars().anyMatch(Character::isLetter) ? 0 : NO_LETTER);
             }
         }
         return Arrays.copyOf(hashes, columns.size());
     }
 
     private static boolean isWord(String text, ColumnName column) {
-        return LIKELY_NAMES.contains(column.plain())
-                ? text.chars().anyMatch(Character::isLetter)
-                : !text.isEmpty() && (Character.isLetter(text.charAt(0)) || text.startsWith("/"));
+        return !text.isEmpty()
+                && (LIKELY_NAMES.contains(column.plain())
+                        || Character.isLetter(text.charAt(0))
+                        || text.startsWith("/"));
     }
 
     void requireOneQuantity(String sensor, boolean hasTwoStates, int column, IntUnaryOperator labelOfRow, Rows rows) {
@@ -87,21 +102,24 @@ final class Labels {
         }
         byLabel.remove(0);
         ColumnName name = columns.get(column);
-        boolean isLikely = LIKELY_NAMES.contains(name.plain());
-        boolean namesNoRow = byLabel.keySet().stream().allMatch(hash -> (hash & NO_DIGIT) != 0);
-        List<Run> runs = byLabel.values().stream()
-                .map(own -> runOf(own.toIntArray(), rows))
+        boolean isKnown = LIKELY_NAMES.contains(name.plain());
+        boolean namesNoRow = byLabel.keySet().stream().allMatch(hash -> (hash & (NO_DIGIT | NO_LETTER)) != 0);
+        List<Run> runs = byLabel.entrySet().stream()
+                .map(own ->
+                        runOf((own.getKey() & NO_LETTER) != 0, own.getValue().toIntArray(), rows))
                 .toList();
         for (int i = 0; i < runs.size(); i++) {
             Run one = runs.get(i);
             for (Run other : runs.subList(i + 1, runs.size())) {
+                boolean isLikely = isKnown && !one.isNumbered && !other.isNumbered;
                 boolean areApart = one.high < other.low || other.high < one.low;
                 boolean repeats = one.toMillis > one.fromMillis || other.toMillis > other.fromMillis;
                 boolean keepPace = one.isBeside(other) && one.isSteady && other.isSteady;
                 boolean levelsDiffer =
                         isLikely ? one.isBeside(other) || ((repeats || namesNoRow) && areApart) : keepPace && areApart;
                 // The two states of a timer keep pace too, but each under a word of its own.
-                boolean statesDiffer = isLikely && one.isBeside(other) && (one.varies || other.varies);
+                boolean statesDiffer =
+                        (isLikely ? one.isBeside(other) : isKnown && keepPace) && (one.varies || other.varies);
                 if (name.text().equals(SURE_NAME) || (hasTwoStates ? statesDiffer : levelsDiffer)) {
                     throw new BadFile("the " + name.text() + " of sensor " + sensor + " differs on lines " + one.line
                             + " and " + other.line
@@ -113,7 +131,7 @@ final class Labels {
         }
     }
 
-    private static Run runOf(int[] own, Rows rows) {
+    private static Run runOf(boolean isNumbered, int[] own, Rows rows) {
         long[] times = IntStream.of(own).mapToLong(rows.timeMillis).distinct().toArray();
         long[] gaps = IntStream.range(1, times.length)
                 .mapToLong(i -> times[i] - times[i - 1])
@@ -129,6 +147,7 @@ final class Labels {
         double[] values = IntStream.of(own).mapToDouble(rows.reading).sorted().toArray();
         int tenth = values.length / 10;
         return new Run(
+                isNumbered,
                 rows.line.applyAsLong(own[0]),
                 times[0],
                 times[0] + spanMillis,

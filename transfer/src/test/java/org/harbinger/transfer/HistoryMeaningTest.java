@@ -518,6 +518,35 @@ class HistoryMeaningTest {
         assertThatThrownBy(() -> desk.loadHistory(topics)).hasMessageContaining("--where 'topic=");
     }
 
+    @ParameterizedTest
+    @CsvSource({"key,5700,5601", "_field,1,2", "topic,3319/0/5700,3316/0/5700", "topic,/3319/0/5700,/3316/0/5700"})
+    void numbersTellQuantitiesApartUnderAKnownName(String column, String level, String battery) throws IOException {
+        Desk desk = desk();
+        String file = "id,time,value," + column + "\n" + rows(24, 3600, _ -> "3.6," + battery)
+                + rows(144, 601, _ -> "0.4," + level);
+
+        assertThatThrownBy(() -> desk.loadHistory(file)).hasMessageContaining("--where '" + column + "=");
+        assertThat(desk.registry.models).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"signal", "measurement", "key"})
+    void numbersThatNameNoQuantityStopNothing(String column) throws IOException {
+        Desk desk = desk();
+        desk.loadHistory("id,time,value," + column + "\n"
+                + rows(1000, 3600, n -> {
+                    double level = Math.round(20 + 10 * Math.sin(n * Math.PI / 12)) / 10.0;
+                    return level + ","
+                            + switch (column) {
+                                case "signal" -> n % 7 == 0 ? "unknown" : -70 - n * n % 11;
+                                case "measurement" -> level;
+                                default -> n / 100;
+                            };
+                }));
+
+        assertThat(desk.registry.models).hasSize(1);
+    }
+
     private static String rows(int count, int gapSeconds, IntFunction<String> rest) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(n ->
