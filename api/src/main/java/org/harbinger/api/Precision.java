@@ -14,13 +14,27 @@ public final class Precision {
 
     /** Whether one may be the other with fewer decimals. One decimal is the least, so counts that differ never pass. */
     public static boolean mayDifferByRounding(float first, float second) {
-        if (!Float.isFinite(first - second)) {
-            return false;
-        }
-        BigDecimal one = new BigDecimal(Float.toString(first)).stripTrailingZeros();
-        BigDecimal other = new BigDecimal(Float.toString(second)).stripTrailingZeros();
-        int decimals = Math.max(1, Math.min(one.scale(), other.scale()));
-        return one.subtract(other).abs().compareTo(BigDecimal.valueOf(5, decimals + 1)) <= 0;
+        return Float.isFinite(first - second)
+                && agreeTo(Math.max(1, Math.min(decimals(first), decimals(second))), first, second);
+    }
+
+    /** Whether the first may be the second with fewer decimals, or with none. */
+    public static boolean mayBeRoundedFrom(float coarse, float fine) {
+        return Float.isFinite(coarse - fine)
+                && decimals(coarse) < decimals(fine)
+                && agreeTo(decimals(coarse), coarse, fine);
+    }
+
+    private static int decimals(float value) {
+        return Math.max(0, written(value).stripTrailingZeros().scale());
+    }
+
+    private static boolean agreeTo(int decimals, float first, float second) {
+        return written(first).subtract(written(second)).abs().compareTo(BigDecimal.valueOf(5, decimals + 1)) <= 0;
+    }
+
+    private static BigDecimal written(float value) {
+        return new BigDecimal(Float.toString(value));
     }
 
     /**

@@ -86,7 +86,7 @@ final class SensorModel {
 
     /** Whether it is stuck, and a reading of this value would show nothing else. */
     boolean isStuckAt(double value) {
-        return value == track.value && isStuck();
+        return isStuck() && track.mayRepeat(value);
     }
 
     /** Chance alone would allow far fewer, but streets and docks do fall quiet for a night or a weekend. */

@@ -140,6 +140,18 @@ final class Track {
         advance(value, timeMillis);
     }
 
+    /** The same, for a reading that {@link #mayRepeat} its value. It keeps the reading's decimals, so the next move shows. */
+    void hold(double reading, long timeMillis) {
+        value = reading;
+        hold(timeMillis);
+    }
+
+    /** Whether a reading is its value, or is that with decimals which a history left out. */
+    boolean mayRepeat(double reading) {
+        return reading == value
+                || (family == Family.CONTINUOUS && Precision.mayBeRoundedFrom((float) value, (float) reading));
+    }
+
     /** Whether no reading after a moment has differed from the one before. */
     boolean hasHeldSince(long millis) {
         return earlierSeconds[0] == 0 || lastMillis - (long) (1000.0 * heldSeconds) <= millis;
@@ -154,7 +166,7 @@ final class Track {
     boolean endsInRoundedCopyOf(Track other) {
         return !isEmpty()
                 && hasHeldSince(other.lastMillis)
-                && Precision.mayDifferByRounding((float) value, (float) other.value);
+                && (mayRepeat(other.value) || Precision.mayDifferByRounding((float) value, (float) other.value));
     }
 
     /** The time between its readings if they keep to a period, up to one at this time, though some may be lost. Otherwise 0. */

@@ -12,6 +12,7 @@ import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A stuck gauge stays stuck until it moves. The rules of 0.3.0 show that each case can fail. */
 @Tag("fast")
@@ -84,6 +85,40 @@ class StuckSensorsTest {
 
         town.forecaster.learn(0, JAMMED, endMillis + 2 * HOUR);
         assertThat(town.forecaster.isStuck(0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whenItsReadingsHaveMoreDecimalsThanItsHistory(boolean historyFirst) {
+        jamTheFirst(LearningRules.CURRENT);
+        byte[] history = town.forecaster.exportModel(0);
+        Forecaster fresh = town.newForecaster();
+        fresh.learnBy(LearningRules.CURRENT);
+        if (historyFirst) {
+            fresh.uploadModel(0, history);
+        }
+        fresh.observe(0, 1.053, town.now + MINUTE);
+        if (!historyFirst) {
+            fresh.uploadModel(0, history);
+        }
+        fresh.learn(0, 1.053, town.now + 2 * MINUTE);
+        assertThat(fresh.isStuck(0)).isTrue();
+
+        fresh.learn(0, 1.054, town.now + 3 * MINUTE);
+        assertThat(fresh.isStuck(0)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, false"})
+    void whenItsHistoryHasWholeNumbers(double value, boolean stuck) {
+        town.forecaster.learnBy(LearningRules.CURRENT);
+        town.loadHistory(2);
+        town.weather = (slot, calm) -> slot == 0 ? 1.4 : calm;
+        for (int round = 0; round < 500 && !town.forecaster.isStuck(0); round++) {
+            readAll();
+        }
+        upload(town.now + HOUR, _ -> value);
+        assertThat(town.forecaster.isStuck(0)).isEqualTo(stuck);
     }
 
     private void upload(long endMillis, IntToDoubleFunction valueInRow) {
