@@ -14,8 +14,14 @@ But a token that was replaced before finalizing then [made a healthy cluster dis
 | Add the first fork only once every server has version 9 | One dead server would switch off all that the forks guard. |
 
 **Fix.** The outset carries the recovery in a field that 0.3.0 ignores, and that changes nothing in the metadata. Each server that applies it keeps it in its `server` file, with the epoch that it went on from, and passes it on in frames.
-A server whose only fork is a finalizing at that epoch judges it like any later recovery. If it is void, the survivor stops. Otherwise the server sets its data aside, even if it was not named as lost, since its cluster version was given up.
+A server whose only fork is a finalizing at that epoch judges it like any later recovery. If it is void, the survivor stops. Otherwise the server sets its data aside if it was named as lost. At first it did so even if it was not, which [lost data](stale-survivor-takes-moved-cluster.md).
 
-**Cost.** Two stored fields and one in frames. A recovery that 0.3.0 ran leaves no such record, so the operator must still empty one side after it.
+**The same gap at version 9.** A review pointed out that a survivor can die after it has the version and before it has the fork. Its recovery then adds a fork beside the lost servers' one, and a seeded test showed two histories.
+Every recovery now records the epoch that it went on from, so the same rule covers it, and any later note of a second voter that a survivor has missed.
+
+**Cost.** Two stored fields and one in frames.
+
+**What remains.** A recovery that 0.3.0 ran leaves no such record, so the operator must still empty one side after it. Nothing is discarded. Giving way without the record is the fix that was undone above, and a released program cannot be made to write one.
+`shouldWriteThemOffAfterARecoveryByTheEarlierRelease` is expected to fail.
 
 **Test.** `MissedFinalizingTest`

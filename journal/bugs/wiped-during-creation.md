@@ -9,6 +9,10 @@
 **Fix.** Simply going on with the others' id is unsafe, since the wiped seeds of a real cluster have an id and no metadata too. So the `server` file and each frame say whether the id is only *proposed*. That ends for good once a server has metadata, or hears from one for which it has ended.
 A founder may go on with a proposed id. The first fork still follows from the present folders, so a cluster that the earlier try did create would be a rival, and would discard nothing.
 
-**Cost.** One stored flag. A try with other voters is refused once the earlier one has made a replica.
+**A bug in that fix.** A review found that a founder could take the proposed id to other, empty seeds, while the rest finished the first try. A seeded test got two clusters with one id, which would stop each other as rivals.
+Twenty bits of an id are now a hash of its founders' names, and only the same names may go on with it.
 
-**Test.** `WipedDuringCreationTest`. Its new case first expected no operator even where all servers crashed after the cluster existed. That is [another wait](power-cut-needs-operator.md), so those cases now give `servers recover`, and each instant is also run with only the wiped server crashing.
+**Cost.** One stored flag. A try with other servers is refused until the folders are emptied. An id has 43 random bits, where it had 63.
+
+**Test.** `WipedDuringCreationTest`. If all servers crash after the cluster exists, and one is wiped, servers without marks meet [another wait](power-cut-needs-operator.md). That case is expected to fail.
+It had been changed to give `servers recover` after it failed, which hid the wait, and has been put back.

@@ -33,9 +33,11 @@ public interface Roster {
         /** Whether this folder has no copy of the metadata yet, and so cannot tell that a recovery is void. */
         boolean lacksMetadata();
 
+        boolean holdsReplicas();
+
         boolean hasRemoved(String server);
 
-        /** Whether a recovery rested on a token that had been replaced, or on folders that no longer belonged to the cluster. */
+        /** Whether a recovery rested on a replaced token or on folders that had left the cluster, or overlooked most of its voters. */
         boolean isVoid(Fork recovery);
 
         /** The other servers from which a recovery could force the metadata, its voters first. */

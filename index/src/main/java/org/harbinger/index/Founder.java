@@ -1,5 +1,6 @@
 package org.harbinger.index;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.metadata.wire.WatchReply;
 import org.harbinger.index.placement.GroupRole;
 import org.harbinger.index.placement.PlacementDraft;
+import org.harbinger.runtime.Checksum;
 
 /**
  * Creates a cluster: the metadata group, and one first change that holds the settings, the founding servers, the built-in
@@ -35,6 +37,9 @@ import org.harbinger.index.placement.PlacementDraft;
  */
 final class Founder {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** The part of a cluster's id that is a hash of its founders' names. */
+    private static final long NAME_BITS = (1 << 20) - 1;
 
     private final Replicas replicas;
     private final Roster roster;
@@ -69,7 +74,7 @@ final class Founder {
                         return Futures.done();
                     }
                     // An earlier try may have had other folders. The first fork then tells the two tries apart.
-                    long id = roster.isOnlyProposed() && beginsWithFork() ? roster.clusterId() : idOf(replies);
+                    long id = mayRepeatEarlierTry() ? roster.clusterId() : idOf(replies);
                     requireNoOtherThan(id);
                     if (roster.clusterId() == 0 && !roster.callers().isEmpty()) {
                         throw calledByAnother();
@@ -94,9 +99,21 @@ final class Founder {
         return proposedId != 0 && proposedId == metadata.topology().clusterId();
     }
 
+    /** Only the founders of an earlier try can say that it created nothing, and they may yet finish it. So others never take its id. */
+    private boolean mayRepeatEarlierTry() {
+        return roster.isOnlyProposed() && beginsWithFork() && (roster.clusterId() & NAME_BITS) == hashOfNames();
+    }
+
+    private long hashOfNames() {
+        return Checksum.crc32c(String.join("\n", founders).getBytes(StandardCharsets.UTF_8)) & NAME_BITS;
+    }
+
     private void requireNoOtherThan(long id) {
         if (roster.clusterId() != 0 && roster.clusterId() != id) {
-            throw RetryDeadline.notYet("this server has been called by a cluster, whose metadata it awaits");
+            throw RetryDeadline.notYet(
+                    roster.isOnlyProposed()
+                            ? "an earlier try began to create a cluster of other servers; start the same servers again, or empty every data folder"
+                            : "this server has been called by a cluster, whose metadata it awaits");
         }
     }
 
@@ -127,11 +144,9 @@ final class Founder {
     }
 
     /** As random as the ids of the founders' folders, and the same for a second try, even by another founder. */
-    private static long idOf(List<WatchReply> founders) {
-        return founders.stream()
-                        .mapToLong(reply -> reply.getServer().getFolder())
-                        .sum()
-                | Long.MIN_VALUE;
+    private long idOf(List<WatchReply> replies) {
+        long folders = replies.stream().mapToLong(reply -> reply.getServer().getFolder()).sum();
+        return (folders & ~NAME_BITS) | hashOfNames() | Long.MIN_VALUE;
     }
 
     private List<Entry> firstEntries(long id, Founding founding, List<WatchReply> founders) {

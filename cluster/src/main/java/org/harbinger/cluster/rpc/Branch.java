@@ -2,12 +2,16 @@ package org.harbinger.cluster.rpc;
 
 import java.util.Comparator;
 import java.util.List;
-import org.harbinger.cluster.wire.Forcing;
 import org.harbinger.cluster.wire.Fork;
 import org.jspecify.annotations.Nullable;
 
-/** The forks that one history has, after the last that it shares with another. */
-record Branch(List<Fork> forks) {
+/**
+ * The forks that one history has, after the last that it shares with another.
+ *
+ * @param missedLastFork whether it begins with a recovery that did not know of the other's last fork. No folder that has that fork
+ *     can join it with its data.
+ */
+record Branch(List<Fork> forks, boolean missedLastFork) {
     private static final Comparator<Fork> AGE =
             Comparator.comparingLong(Fork::getEpoch).thenComparingLong(Fork::getId);
 
@@ -19,15 +23,20 @@ record Branch(List<Fork> forks) {
     @Nullable
     Fork leavingBehind(String server, long itsEpoch, boolean votesAlone) {
         return forks.reversed().stream()
-                .filter(fork ->
-                        fork.hasForcing() ? givesUp(fork.getForcing(), server) : votesAlone && canContinue(itsEpoch))
+                .filter(fork -> fork.hasForcing()
+                        ? missedLastFork || namesAsLost(fork, server)
+                        : votesAlone && canContinue(itsEpoch))
                 .findFirst()
                 .orElse(null);
     }
 
-    /** One of the {@link UnnamedRecoveries} gave the finalizing up, and with it every folder that has the new cluster version. */
-    private static boolean givesUp(Forcing recovery, String server) {
-        return recovery.hasEarlierEpoch() || recovery.getLostServersList().contains(server);
+    /** Whether it would cost a server its data, though no operator has named that server as lost. */
+    boolean overlooks(String server) {
+        return missedLastFork && forks.stream().noneMatch(fork -> namesAsLost(fork, server));
+    }
+
+    private static boolean namesAsLost(Fork fork, String server) {
+        return fork.getForcing().getLostServersList().contains(server);
     }
 
     /** False if a folder at this epoch has been through a recovery that this history has not. */

@@ -46,7 +46,7 @@ final class Rivals {
         if (all.note(server, true)) {
             LOG.error(
                     "Ignoring server {}. It went on from a recovery that was forced with a replaced token, or on a data folder"
-                            + " that no longer belonged to this cluster. Start it on an empty data folder.",
+                            + " that this cluster had removed or left behind; see status.",
                     server);
         }
     }

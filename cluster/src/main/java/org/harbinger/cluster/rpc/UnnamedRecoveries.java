@@ -53,24 +53,4 @@ final class UnnamedRecoveries {
             settled.remove(frame.getFrom());
         }
     }
-
-    /**
-     * A server's history as it would be had its recovery known of the finalizing, if that is the only fork of the {@code other}
-     * history. Otherwise it is just {@code forks}. The two then compare like any others.
-     *
-     * @param epoch the server's, which shows the recoveries that it has been through
-     */
-    static List<Fork> nameBeside(List<Fork> other, List<Fork> forks, List<Fork> recoveries, long epoch) {
-        if (other.size() != 1 || other.getFirst().hasForcing() || forks.contains(other.getFirst())) {
-            return forks;
-        }
-        Fork finalizing = other.getFirst();
-        return recoveries.stream()
-                .filter(recovery -> recovery.getForcing().getEarlierEpoch() == finalizing.getEpoch()
-                        && recovery.getEpoch() <= epoch)
-                .findFirst()
-                .map(recovery -> Stream.concat(Stream.of(finalizing, recovery), forks.stream())
-                        .toList())
-                .orElse(forks);
-    }
 }

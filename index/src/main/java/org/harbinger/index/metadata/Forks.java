@@ -1,6 +1,7 @@
 package org.harbinger.index.metadata;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.store.ServerIdentity;
@@ -39,9 +40,7 @@ public final class Forks {
     }
 
     /** The history for the outset of a recovery. The metadata {@linkplain #complete completes} its last fork. */
-    public static ByteString withRecovery(
-            History known, long randomId, List<String> lost, List<Holder> survivors, boolean byCredentials) {
-        Forcing.Builder forcing = Forcing.newBuilder().addAllLostServers(lost).setByCredentials(byCredentials);
+    static ByteString withRecovery(History known, long randomId, Forcing.Builder forcing, List<Holder> survivors) {
         survivors.forEach(survivor -> forcing.addSurvivors(ServerIdentity.entry(survivor)));
         return known.toBuilder()
                 .addForks(Fork.newBuilder().setId(randomId | 1).setForcing(forcing))
@@ -55,7 +54,10 @@ public final class Forks {
         History inLog = of(revived.cluster());
         int known = proposed.getForksCount() - 1;
         Fork.Builder fork = proposed.getForks(known).toBuilder().setEpoch(epoch);
-        fork.getForcingBuilder().setMetadataVersion(revived.version()).setTokenHash(revived.operatorTokenHash());
+        fork.getForcingBuilder()
+                .setMetadataVersion(revived.version())
+                .setTokenHash(revived.operatorTokenHash())
+                .setEarlierEpoch(revived.epoch());
         History.Builder before = inLog.getForksCount() > known
                 ? inLog.toBuilder()
                 : proposed.toBuilder().removeForks(known);
@@ -64,23 +66,30 @@ public final class Forks {
 
     /** The fork that an outset would have added, had its cluster version allowed that. */
     static Fork unnamed(ByteString inOutset, Topology revived, long epoch) {
-        Fork.Builder fork =
-                Futures.parse(History.parser(), complete(inOutset, revived, epoch))
-                        .getForksList()
-                        .getLast()
-                        .toBuilder();
-        fork.getForcingBuilder().setEarlierEpoch(revived.epoch());
-        return fork.build();
+        return Futures.parse(History.parser(), complete(inOutset, revived, epoch)).getForksList().getLast();
     }
 
-    /** Whether {@code own} is newer than what a recovery went on from, and shows that its token or its survivors no longer counted. */
+    /**
+     * Whether {@code own} is newer than what a recovery went on from, and shows that its token or its survivors no longer counted, or
+     * that the metadata had moved to other servers than those that it gave up on.
+     */
     static boolean isVoid(Fork recovery, Topology own) {
         Forcing forcing = recovery.getForcing();
         return own.version() > forcing.getMetadataVersion()
                 && !of(own.cluster()).getForksList().contains(recovery)
                 && ((!forcing.getByCredentials() && !own.operatorTokenHash().equals(forcing.getTokenHash()))
+                        || overlooksMostVoters(forcing, own)
                         || forcing.getSurvivorsList().stream()
                                 .allMatch(survivor -> hasLeft(ServerIdentity.holder(survivor), own)));
+    }
+
+    private static boolean overlooksMostVoters(Forcing recovery, Topology own) {
+        List<String> voters = own.membersOf(Topology.METADATA_GROUP);
+        List<String> overlooked = new ArrayList<>(voters);
+        overlooked.removeAll(recovery.getKnownVotersList());
+        overlooked.removeAll(recovery.getLostServersList());
+        recovery.getSurvivorsList().forEach(survivor -> overlooked.remove(survivor.getServer()));
+        return 2 * overlooked.size() > voters.size();
     }
 
     private static boolean hasLeft(Holder survivor, Topology own) {

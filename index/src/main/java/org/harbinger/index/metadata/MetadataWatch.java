@@ -15,6 +15,7 @@ import org.harbinger.cluster.Holder;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.Rpc;
+import org.harbinger.cluster.wire.Forcing;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.metadata.wire.Delta;
@@ -153,13 +154,19 @@ public final class MetadataWatch {
     }
 
     public Roster.Knowledge knowledge() {
-        return new OwnKnowledge(self.name(), metadata, this);
+        return new OwnKnowledge(self.name(), metadata, this, replicas);
     }
 
     /** Adds this server's history to an outset, continued by a recovery of the metadata from {@code survivors}. */
     public Outset.Builder withHistory(Outset outset, long randomId, List<Holder> survivors, boolean byCredentials) {
-        ByteString history =
-                Forks.withRecovery(roster.history(), randomId, outset.getLostServersList(), survivors, byCredentials);
+        if (rpc.versions().spoken().newest() < ClusterVersion.SAFER_RULES.number()) {
+            return outset.toBuilder(); // It stands in for an earlier release.
+        }
+        Forcing.Builder forcing = Forcing.newBuilder()
+                .addAllLostServers(outset.getLostServersList())
+                .addAllKnownVoters(metadata.topology().membersOf(Topology.METADATA_GROUP))
+                .setByCredentials(byCredentials);
+        ByteString history = Forks.withRecovery(roster.history(), randomId, forcing, survivors);
         return rpc.versions().has(ClusterVersion.SAFER_RULES)
                 ? outset.toBuilder().setHistory(history)
                 : outset.toBuilder().setUnnamedHistory(history);

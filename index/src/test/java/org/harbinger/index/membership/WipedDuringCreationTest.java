@@ -1,6 +1,7 @@
 package org.harbinger.index.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WipedDuringCreationTest {
     private final Site site = new Site(new Simulation(1));
@@ -38,6 +40,31 @@ class WipedDuringCreationTest {
         assertThat(site.boxes).allMatch(box -> box.node.topology().version() > 0);
     }
 
+    @Test
+    void shouldNotGiveTheProposedIdToAClusterOfOtherServers() {
+        List.of("s1", "s2", "s3").forEach(site::add);
+        site.boxes.forEach(box -> box.start(Site.seedsOf(site.boxes)));
+        Site.Box first = site.boxes.getFirst();
+        Site.Box left = site.boxes.getLast();
+        var _ = first.node.createNewCluster(Founding.withDefaults("hash"));
+        site.sim.runUntil(() -> left.node.versions().inUse() > 0, Duration.ofSeconds(10));
+        site.boxes.forEach(box -> box.machine.crash());
+
+        List<Site.Box> second = List.of(left, site.add("s4"), site.add("s5"));
+        List<Site.Box> again = List.of(first, site.boxes.get(1), site.add("s3"));
+        for (List<Site.Box> founders : List.of(second, again)) {
+            founders.forEach(box -> box.start(Site.seedsOf(founders)));
+            site.runSeconds(5);
+            var _ = founders.getFirst().node.createNewCluster(Founding.withDefaults("hash"));
+            site.runSeconds(60);
+            founders.forEach(box -> box.machine.pause());
+        }
+
+        assertThat(first.node.topology().version()).isPositive();
+        assertThat(second)
+                .noneMatch(box -> box.node.topology().clusterId() == first.node.topology().clusterId());
+    }
+
     static Stream<Arguments> instants() {
         return IntStream.range(0, 24)
                 .boxed()
@@ -47,6 +74,24 @@ class WipedDuringCreationTest {
     @ParameterizedTest
     @MethodSource("instants")
     void shouldEndWithOneClusterWheneverAnyFounderIsWiped(int instant, boolean allCrash) {
+        Site.Box wiped = wipeAFounder(site, instant, allCrash);
+        assumeFalse(allCrash && wiped.node.topology().version() > 0, "the next test has this case");
+
+        assertCreatesOneCluster(site, wiped);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "these servers keep no marks, as with read-only credentials: journal/bugs/power-cut-needs-operator.md",
+            withExceptions = AssertionError.class)
+    void shouldEndWithOneClusterEvenIfAllCrashOnceItExists() {
+        for (int instant = 23; instant >= 0; instant--) {
+            Site fresh = new Site(new Simulation(1));
+            assertCreatesOneCluster(fresh, wipeAFounder(fresh, instant, true));
+        }
+    }
+
+    private static Site.Box wipeAFounder(Site site, int instant, boolean allCrash) {
         List.of("s1", "s2", "s3").forEach(site::add);
         site.boxes.forEach(box -> box.start(Site.seedsOf(site.boxes)));
         site.runSeconds(2);
@@ -58,11 +103,10 @@ class WipedDuringCreationTest {
         wiped.machine.disk().wipe();
         crashed.forEach(box -> box.start(Site.seedsOf(site.boxes)));
         site.runSeconds(10);
-        if (allCrash && wiped.node.topology().version() > 0) {
-            // The cluster exists, and a power cut has cost it a disk: journal/bugs/power-cut-needs-operator.md.
-            site.await(wiped.node.admin().forceRecovery(List.of()));
-        }
+        return wiped;
+    }
 
+    private static void assertCreatesOneCluster(Site site, Site.Box wiped) {
         var _ = wiped.node.createNewCluster(Founding.withDefaults("hash"));
         site.runSeconds(40);
 

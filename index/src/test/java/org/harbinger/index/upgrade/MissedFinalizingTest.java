@@ -2,6 +2,7 @@ package org.harbinger.index.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a server that was away when the cluster began to name its history. */
 class MissedFinalizingTest {
@@ -135,6 +137,67 @@ class MissedFinalizingTest {
         assertThat(site.saved).hasSize(105);
         assertWhole(others);
         assertThat(away.node.groups()).noneMatch(Group::isLeading);
+    }
+
+    @Test
+    void shouldWriteThemOffIfTheSurvivorDiedWithTheVersionAndBeforeTheFork() {
+        start(away);
+        site.runSeconds(60);
+        var _ = others.getFirst().node.upgrade().finalizeUpgrade();
+        site.sim.runUntil(() -> away.node.versions().has(ClusterVersion.SAFER_RULES), Duration.ofSeconds(10));
+        away.machine.crash();
+        assertThat(away.node.topology().cluster().getHistory()).isEmpty();
+        site.runSeconds(40);
+        others.forEach(box -> box.machine.pause());
+        recover();
+        assertThat(away.node.versions().has(ClusterVersion.SAFER_RULES)).isTrue();
+        away.register(5);
+        site.runSeconds(5);
+
+        others.forEach(this::start);
+        site.runSeconds(60);
+
+        assertThat(site.saved).hasSize(105);
+        assertWhole(site.boxes);
+        assertThat(away.status().problems()).isEmpty();
+    }
+
+    @Test
+    void shouldLeaveItsDataToAServerThatWasNotNamedAsLost() {
+        Box unnamed = site.add("s3");
+        start(unnamed);
+        site.runSeconds(60);
+        finalizeUpgrade();
+        int replicas = unnamed.node.groups().size();
+        assertThat(replicas).isPositive();
+        Stream.concat(others.stream(), Stream.of(unnamed)).forEach(box -> box.machine.losePower());
+        recover();
+
+        start(unnamed);
+        site.runSeconds(60);
+
+        assertThat(unnamed.node.topology().operatorTokenHash()).isEqualTo("hash");
+        assertThat(unnamed.node.groups()).hasSize(replicas);
+        assertThat(unnamed.search().complete()).isFalse();
+        assertWhole(List.of(away));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "0.3.0 keeps no record of what its recovery rested on: journal/bugs/recovery-after-missed-finalize.md",
+            withExceptions = AssertionError.class)
+    void shouldWriteThemOffAfterARecoveryByTheEarlierRelease() {
+        finalizeUpgrade();
+        others.forEach(box -> box.machine.pause());
+        away.speaks = new VersionRange(BEFORE, BEFORE);
+        recover();
+        away.speaks = ClusterVersion.SPOKEN;
+        start(away);
+
+        others.forEach(this::start);
+        site.runSeconds(60);
+
+        assertWhole(site.boxes);
     }
 
     private void recover() {
