@@ -91,7 +91,7 @@ public final class Directory implements Registry {
         this.shards = shards;
         this.partitions = new DirectoryCalls(rpc, replicas, metadata, host.background());
         this.handover = new Handover(partitions, shards, metadata, clock);
-        this.resolver = new Resolver(partitions, shards, handover);
+        this.resolver = new Resolver(partitions, shards, handover, metadata);
         this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
         this.recount = new ShareRecount(host, versions, metadata, partitions, resolver);
         this.sensors = new SensorWriter(
@@ -245,7 +245,7 @@ public final class Directory implements Registry {
                 return CompletableFuture.completedFuture(new Page(List.of(), null));
             }
             return deadline.retry(() -> partitions.page(at.partition(), at.row(), limit))
-                    .thenCompose(rows -> registered(
+                    .thenCompose(rows -> resolver.list(
                                     rows.stream().map(Row::getId).toList(), withModels, deadline)
                             .thenApply(
                                     found -> new Page(found, at.next(rows.size(), limit, share, metadata.topology()))));
@@ -505,11 +505,7 @@ public final class Directory implements Registry {
 
     private CompletableFuture<List<Registered>> registered(
             List<String> ids, boolean withModels, RetryDeadline deadline) {
-        return resolver.resolve(ids, withModels, deadline)
-                .thenApply(found -> found.stream()
-                        .map(Found::sensor)
-                        .filter(Objects::nonNull)
-                        .toList());
+        return resolver.resolve(ids, withModels, deadline).thenApply(Resolver::sensorsOf);
     }
 
     /** The cached metadata, unless it lacks a kind or gateway of {@code rows}, which may have just been added elsewhere. */

@@ -147,10 +147,15 @@ public final class ShardCalls {
 
     /** What the shard at each row's home holds for its id: the default instance if nothing. */
     CompletableFuture<List<SensorDetail>> details(List<Row> rows, boolean withModels, RetryDeadline deadline) {
+        return details(rows, ShardRead.newBuilder().setWithModels(withModels).build(), deadline);
+    }
+
+    /** The same, with the options of {@code how}. */
+    CompletableFuture<List<SensorDetail>> details(List<Row> rows, ShardRead how, RetryDeadline deadline) {
         return deadline.untilAll(rows, SPLITTING, open -> {
             Topology topology = metadata.topology();
             return route(open, row -> ownerOf(row.getHome(), topology), (group, batch) -> {
-                ShardRead.Builder read = ShardRead.newBuilder().setWithModels(withModels);
+                ShardRead.Builder read = how.toBuilder();
                 batch.forEach(row -> read.addIds(row.getId()));
                 return read(group, read).thenApply(reply -> match(batch, reply));
             });

@@ -27,7 +27,7 @@ final class ShardInspector {
         String gateway = read.getGateway();
         List<String> ids = gateway.isEmpty() ? read.getIdsList() : shard.view().ids();
         for (String id : ids) {
-            SensorDetail sensor = shard.view().detail(id, read.getWithModels());
+            SensorDetail sensor = shard.view().detail(id, read.getWithModels(), read.getWithFrozenReadings());
             if (sensor != null && gateway.isEmpty()) {
                 reply.addSensors(sensor);
             } else if (sensor != null && gateway.equals(sensor.getRegistration().getGateway())) {

@@ -24,12 +24,17 @@ public final class ShardView {
     }
 
     public @Nullable SensorDetail detail(String id, boolean withModel) {
+        return detail(id, withModel, false);
+    }
+
+    /** A sensor that is about to move or be removed shows its reading only {@code withFrozenReading}. */
+    public @Nullable SensorDetail detail(String id, boolean withModel, boolean withFrozenReading) {
         int slot = state == null ? SensorTable.NO_SLOT : state.table.slotOf(id);
         if (state == null || slot == SensorTable.NO_SLOT) {
             return null;
         }
         Registration.Builder row = state.rows().registration(slot, withModel);
-        if (state.table.has(slot, SensorTable.FROZEN)) {
+        if (!withFrozenReading && state.table.has(slot, SensorTable.FROZEN)) {
             row.getCarriedBuilder().clearReading();
         }
         if (withModel && state.contents.forecaster().followsNeighbours(slot)) {
