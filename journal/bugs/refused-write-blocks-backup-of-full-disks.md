@@ -1,11 +1,14 @@
-# If the disks fill while sensors are being registered, no backup can be taken (open)
+# If the disks filled while sensors were being registered, no backup could be taken
 
-An independent check found it on real processes, and `lab/bugs/recovery/refused_write_blocks_backup_of_full_disks.py` shows it. The cause comes from reading the code.
+**Found by** an independent check on real processes, with `lab/bugs/recovery/refused_write_blocks_backup_of_full_disks.py`.
 
-**Promises:** P63 and P67. runbooks/disk-full.md: "writes stop when most have [filled]. You can still take a backup then."
+**How it showed.** Eight clients register sensors, and the disks fill meanwhile. `backup` exited with 1 after about 40 s, though searches were complete.
 
-**Steps:** eight clients register sensors, and the disk fills meanwhile (a limit on the size of files stands for that). The clients stop. Run `backup`. It uses one server; with --three, two disks of three fill. Expected: a backup, as with --control, in which the clients stop first and one later write is refused. Got: exit 1 after about 40 s, "the disk of s1 is full or failing", though searches are complete.
+**Cause.** A write that was cut short leaves an intent in the directory. A listing finished each intent that it met, and that needs a write.
 
-**Cause:** a write that was cut short leaves an intent in the directory. Directory.list goes through Resolver.resolve, which finishes each intent that it meets, and that needs a write. In a cluster, a shard may also be left leaderless.
+**Fix.** A listing tries that for 2 s. It then reads the sensor's old home, its new one, and its row again, and takes the sensor as the new home has it if it has arrived there. No such write has been acknowledged, so either state is right.
+A sensor that was frozen for a move keeps its reading in that listing. Reading past every intent at once would be simpler, but a listing would then no longer settle a write that was left in doubt on sound disks.
 
-**What was tried.** No fix yet. The script is expected to fail.
+**Cost.** One field in a read between servers. A page with such an intent takes up to 2 s longer, and can lack an unacknowledged write that is finished later.
+
+**Test.** `BackupOfFullDisksTest.shouldHaveEachSensorAsBeforeOrAfterAWriteThatWasCutShort`. Of its 48 cases, 32 fail without the fix.

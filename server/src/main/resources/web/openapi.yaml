@@ -1431,6 +1431,7 @@ components:
         queries_per_s: {type: number}
         push: {type: string}
         secret_hash: {type: string}
+        other_names: {type: array, items: {type: string}, description: The other names of its secret in the backup. It is left out if one was revoked here.}
     RestoreInput:
       type: object
       required: [highest_seq]

@@ -5,6 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.client.Operator;
+import org.harbinger.wire.Json;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Adds the keys of a backup that the operator confirms. A restore adds none by itself, since only the cluster that was backed up
@@ -56,7 +59,7 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
         Result result = new Result(new ArrayList<>(), new ArrayList<>());
         for (BackupFile.Key key : saved) {
             if (names.contains(key.name())) {
-                boolean taken = operator.call("POST", "/v1/restores/current/keys", key)
+                boolean taken = operator.call("POST", "/v1/restores/current/keys", withOtherNames(key))
                                 .join()
                                 .path("saved")
                                 .asInt()
@@ -65,6 +68,15 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
             }
         }
         return result;
+    }
+
+    private ObjectNode withOtherNames(BackupFile.Key key) {
+        ObjectNode body = Json.MAPPER.valueToTree(key);
+        ArrayNode names = body.putArray("other_names");
+        saved.stream()
+                .filter(other -> !other.equals(key) && other.secretHash().equals(key.secretHash()))
+                .forEach(other -> names.add(other.name()));
+        return body;
     }
 
     private static List<String> namesOf(List<BackupFile.Key> keys) {

@@ -145,7 +145,9 @@ final class Founder {
 
     /** As random as the ids of the founders' folders, and the same for a second try, even by another founder. */
     private long idOf(List<WatchReply> replies) {
-        long folders = replies.stream().mapToLong(reply -> reply.getServer().getFolder()).sum();
+        long folders = replies.stream()
+                .mapToLong(reply -> reply.getServer().getFolder())
+                .sum();
         return (folders & ~NAME_BITS) | hashOfNames() | Long.MIN_VALUE;
     }
 

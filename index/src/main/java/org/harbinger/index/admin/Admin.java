@@ -69,8 +69,12 @@ public interface Admin {
      */
     CompletableFuture<ApiKey> changeKey(String name, boolean forbidsPushes, Function<Optional<ApiKey>, ApiKey> change);
 
-    /** Adds a backup's key, unless its name is in use, or that or its secret was revoked. Says whether the cluster then has it. */
-    CompletableFuture<Boolean> restoreKey(ApiKey key);
+    /**
+     * Adds a backup's key, unless its name is in use, or that or its secret was revoked. Says whether the cluster then has it.
+     *
+     * @param otherNames those that its secret has in the backup. A revocation of any counts too.
+     */
+    CompletableFuture<Boolean> restoreKey(ApiKey key, List<String> otherNames);
 
     /** Revokes a key's secret, under every name that it has, and says whether there was one. */
     CompletableFuture<Boolean> deleteKey(String name);

@@ -17,6 +17,7 @@ import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.KeyEntry;
+import org.harbinger.index.metadata.wire.WriteStamp;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,21 +52,26 @@ record KeyWriter(
     }
 
     /** As in {@link Admin#restoreKey}. */
-    CompletableFuture<Boolean> restore(ApiKey key) {
+    CompletableFuture<Boolean> restore(ApiKey key, List<String> otherNames) {
         return writer.edit(
                         deadline,
-                        seen -> seen.key(name) != null || wasRevoked(key, seen)
+                        seen -> seen.key(name) != null || wasRevoked(key, otherNames, seen)
                                 ? new MetadataWriter.Edit(List.of(), List.of())
                                 : edit(seen, key))
                 .thenApply(now -> key.equals(now.key(name)));
     }
 
-    private static boolean wasRevoked(ApiKey key, Topology seen) {
-        return seen.since(0).getEntriesList().stream()
-                .filter(entry -> entry.hasKey() && entry.getDeleted())
-                .map(Entry::getKey)
-                .anyMatch(old ->
-                        old.getName().equals(key.name()) || old.getSecretHash().equals(key.secretHash()));
+    private static boolean wasRevoked(ApiKey key, List<String> otherNames, Topology seen) {
+        // A revocation of a name that had no key leaves only the record of its write.
+        boolean byName = Stream.concat(Stream.of(key.name()), otherNames.stream())
+                .anyMatch(name -> seen.key(name) == null
+                        && !seen.lastWrite(MetadataWriter.key(name)).equals(WriteStamp.getDefaultInstance()));
+        return byName
+                || seen.since(0).getEntriesList().stream()
+                        .filter(entry -> entry.hasKey() && entry.getDeleted())
+                        .map(Entry::getKey)
+                        .anyMatch(old -> old.getName().equals(key.name())
+                                || old.getSecretHash().equals(key.secretHash()));
     }
 
     /** Says whether there was such a key. */

@@ -173,8 +173,8 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Boolean> restoreKey(ApiKey key) {
-        return metadata.serve(deadline -> keyWriter(key.name(), deadline).restore(allowed(key)));
+    public CompletableFuture<Boolean> restoreKey(ApiKey key, List<String> otherNames) {
+        return metadata.serve(deadline -> keyWriter(key.name(), deadline).restore(allowed(key), otherNames));
     }
 
     private KeyWriter keyWriter(String name, RetryDeadline deadline) {

@@ -37,7 +37,9 @@ final class Resolver {
         static Found at(Row row, SensorDetail detail) {
             return new Found(
                     row,
-                    detail.hasRegistration() ? Registrations.registered(row.getHome().getKind(), detail) : null,
+                    detail.hasRegistration()
+                            ? Registrations.registered(row.getHome().getKind(), detail)
+                            : null,
                     detail.getRegistration().getCarried());
         }
 
@@ -85,8 +87,12 @@ final class Resolver {
                         .rows(open, deadline)
                         .thenCompose(rows -> settle.apply(rows)
                                 .thenCompose(left -> shards.details(
-                                        rows.stream().filter(Resolver::isAtHome).toList(), withModels, deadline)
-                                .thenApply(details -> compare(rows, details.iterator(), left, doubted)))));
+                                                rows.stream()
+                                                        .filter(Resolver::isAtHome)
+                                                        .toList(),
+                                                withModels,
+                                                deadline)
+                                        .thenApply(details -> compare(rows, details.iterator(), left, doubted)))));
     }
 
     private static List<Optional<Found>> compare(
@@ -94,7 +100,10 @@ final class Resolver {
         List<Optional<Found>> results = new ArrayList<>(rows.size());
         for (Row row : rows) {
             if (!isAtHome(row)) {
-                results.add(row.hasIntent() ? Optional.ofNullable(left.get(row.getId())) : Optional.of(new Found(row, null, row.getTombstone())));
+                results.add(
+                        row.hasIntent()
+                                ? Optional.ofNullable(left.get(row.getId()))
+                                : Optional.of(new Found(row, null, row.getTombstone())));
                 continue;
             }
             SensorDetail detail = details.next();

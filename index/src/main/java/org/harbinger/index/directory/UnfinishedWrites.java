@@ -30,15 +30,17 @@ record UnfinishedWrites(DirectoryCalls directory, ShardCalls shards, Handover ha
         long epoch = metadata.topology().epoch();
         return CompletableFuture.anyOf(finished.thenApply(_ -> true), Futures.after(metadata.loop(), PATIENCE_NANOS))
                 .handle((outcome, _) -> Boolean.TRUE.equals(outcome))
-                .thenCompose(done -> done
-                        ? CompletableFuture.completedFuture(Map.of())
-                        : read(open, withModels, epoch, deadline));
+                .thenCompose(done ->
+                        done ? CompletableFuture.completedFuture(Map.of()) : read(open, withModels, epoch, deadline));
     }
 
     /** The old home is read first, since a sensor leaves that only once it is at the new one. */
     private CompletableFuture<Map<String, Found>> read(
             List<Row> rows, boolean withModels, long epoch, RetryDeadline deadline) {
-        ShardRead how = ShardRead.newBuilder().setWithModels(withModels).setWithFrozenReadings(true).build();
+        ShardRead how = ShardRead.newBuilder()
+                .setWithModels(withModels)
+                .setWithFrozenReadings(true)
+                .build();
         List<Row> leaving = rows.stream().filter(Row::hasHome).toList();
         List<Row> arriving = rows.stream()
                 .filter(row -> row.getIntent().hasTarget())

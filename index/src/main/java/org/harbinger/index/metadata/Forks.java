@@ -66,7 +66,9 @@ public final class Forks {
 
     /** The fork that an outset would have added, had its cluster version allowed that. */
     static Fork unnamed(ByteString inOutset, Topology revived, long epoch) {
-        return Futures.parse(History.parser(), complete(inOutset, revived, epoch)).getForksList().getLast();
+        return Futures.parse(History.parser(), complete(inOutset, revived, epoch))
+                .getForksList()
+                .getLast();
     }
 
     /**

@@ -8,7 +8,8 @@ import org.harbinger.cluster.Roster;
 import org.harbinger.cluster.wire.Fork;
 
 /** Tells the replication layer what this server's own metadata says, so that it can judge the servers that call. */
-record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch, Replicas replicas) implements Roster.Knowledge {
+record OwnKnowledge(String self, MetadataCache metadata, MetadataWatch watch, Replicas replicas)
+        implements Roster.Knowledge {
     @Override
     public boolean votesAlone() {
         List<String> voters = watch.soundVoters();

@@ -54,7 +54,7 @@ class WipedDuringCreationTest {
         List<Site.Box> again = List.of(first, site.boxes.get(1), site.add("s3"));
         for (List<Site.Box> founders : List.of(second, again)) {
             founders.forEach(box -> box.start(Site.seedsOf(founders)));
-            site.runSeconds(5);
+            site.runSeconds(45); // A new server takes a name over after 30 s.
             var _ = founders.getFirst().node.createNewCluster(Founding.withDefaults("hash"));
             site.runSeconds(60);
             founders.forEach(box -> box.machine.pause());
@@ -62,7 +62,8 @@ class WipedDuringCreationTest {
 
         assertThat(first.node.topology().version()).isPositive();
         assertThat(second)
-                .noneMatch(box -> box.node.topology().clusterId() == first.node.topology().clusterId());
+                .noneMatch(box ->
+                        box.node.topology().clusterId() == first.node.topology().clusterId());
     }
 
     static Stream<Arguments> instants() {
@@ -82,7 +83,8 @@ class WipedDuringCreationTest {
 
     @Test
     @ExpectedToFail(
-            value = "these servers keep no marks, as with read-only credentials: journal/bugs/power-cut-needs-operator.md",
+            value =
+                    "these servers keep no marks, as with read-only credentials: journal/bugs/power-cut-needs-operator.md",
             withExceptions = AssertionError.class)
     void shouldEndWithOneClusterEvenIfAllCrashOnceItExists() {
         for (int instant = 23; instant >= 0; instant--) {

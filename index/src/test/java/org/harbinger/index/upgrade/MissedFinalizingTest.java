@@ -184,7 +184,8 @@ class MissedFinalizingTest {
 
     @Test
     @ExpectedToFail(
-            value = "0.3.0 keeps no record of what its recovery rested on: journal/bugs/recovery-after-missed-finalize.md",
+            value =
+                    "0.3.0 keeps no record of what its recovery rested on: journal/bugs/recovery-after-missed-finalize.md",
             withExceptions = AssertionError.class)
     void shouldWriteThemOffAfterARecoveryByTheEarlierRelease() {
         finalizeUpgrade();

@@ -5,14 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -25,8 +20,6 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.wire.GroupEntry;
-import org.harbinger.runtime.AppendFile;
-import org.harbinger.runtime.Disk;
 import org.harbinger.sim.SimDisk;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
@@ -41,8 +34,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 @ParameterizedClass
 @CsvSource({"47b4fe5, 21400, false", "aa481e6, 21400, false", "a22198db, 19400, true", "6146ec24, 21400, true"})
 class ReleasedClusterTest {
-    private static final long AFTER_THE_SAMPLES_MILLIS = 1_799_510_000_000L;
-
     @Parameter(0)
     String release;
 
@@ -53,7 +44,7 @@ class ReleasedClusterTest {
     @Parameter(2)
     boolean hasIds;
 
-    private final Site site = new Site(new Simulation(1, AFTER_THE_SAMPLES_MILLIS));
+    private final Site site = new Site(new Simulation(1, ReleasedFolders.AFTER_THE_SAMPLES_MILLIS));
 
     @Test
     void shouldAgreeOnOneClusterWithNoStepByTheOperator() throws IOException {
@@ -87,7 +78,7 @@ class ReleasedClusterTest {
                 () -> node.registry().put(silent),
                 () -> node.admin().putGateways(List.of(Gateway.pushOnly("lora"))),
                 () -> node.admin().putKey(new ApiKey("feed", "hash of one", 0, "north")),
-                () -> node.admin().restoreKey(new ApiKey("restored", "hash of another", 0, "north")));
+                () -> node.admin().restoreKey(new ApiKey("restored", "hash of another", 0, "north"), List.of()));
 
         for (Supplier<CompletableFuture<?>> request : requests) {
             assertThatThrownBy(() -> site.await(request.get())).hasMessageContaining("harbinger upgrade finalize");
@@ -233,21 +224,6 @@ class ReleasedClusterTest {
     }
 
     private List<Site.Box> unpack() throws IOException {
-        try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"))) {
-            for (int n = 1; n <= 3; n++) {
-                Site.Box box = site.add("s" + n);
-                box.address = "127.0.0.1:" + (port + 10 + n);
-                Disk disk = box.machine.boot().disk();
-                try (Stream<Path> files = Files.list(zip.getPath(box.name))) {
-                    for (Path file : files.sorted().toList()) {
-                        try (AppendFile copy = disk.append(file.getFileName().toString())) {
-                            copy.write(Files.readAllBytes(file));
-                        }
-                    }
-                }
-                box.machine.crash();
-            }
-        }
-        return List.copyOf(site.boxes);
+        return ReleasedFolders.unpack(site, release, port);
     }
 }

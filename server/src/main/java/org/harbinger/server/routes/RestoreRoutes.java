@@ -91,7 +91,7 @@ public final class RestoreRoutes {
 
     /** Throws a {@link Refusal} unless the fields are a key of a backup. */
     public static ApiKey keyOf(Fields fields) {
-        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash", "push"));
+        fields.allowOnly(List.of("name", "queries_per_s", "secret_hash", "push", "other_names"));
         return new ApiKey(
                 fields.text("name"),
                 fields.text("secret_hash"),
@@ -100,8 +100,10 @@ public final class RestoreRoutes {
     }
 
     private Map<String, Integer> key(Request request) {
-        ApiKey key = keyOf(request.fields());
-        return Map.of("saved", request.write(() -> admin.restoreKey(key)) ? 1 : 0);
+        Fields fields = request.fields();
+        ApiKey key = keyOf(fields);
+        List<String> otherNames = fields.has("other_names") ? fields.texts("other_names") : List.of();
+        return Map.of("saved", request.write(() -> admin.restoreKey(key, otherNames)) ? 1 : 0);
     }
 
     private Map<String, Integer> gateways(Request request) {
