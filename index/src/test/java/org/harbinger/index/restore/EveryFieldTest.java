@@ -57,7 +57,7 @@ class EveryFieldTest {
 
     /** Notes for a shard as it places a sensor, which it does not store. */
     private static final String NOTES = "was_shared heeds_floor elsewhere_until_ms rests_an_hour is_new carried.place"
-            + " carried.ledger_lost carried.missing_epoch owed";
+            + " carried.ledger_lost carried.missing_epoch carried.stepped_at_ms owed";
 
     /** What cannot be planted: placing a sensor clears it, or it lasts only while a contact or an arm is under way. */
     private static final String PASSING =
