@@ -169,6 +169,14 @@ public record BackedUp(
                 : model;
     }
 
+    /** The order that goes with {@link #modelAlone}. An older backup has none, and its sensor's readings would pass for a mere history. */
+    SavedOrder orderOfModel(Kind kind) {
+        Habits.LastValue end = reading != null && order.equals(SavedOrders.NONE) && !model.isEmpty()
+                ? Habits.lastValue(kind, modelAlone(kind).toByteArray())
+                : null;
+        return end == null ? order : SavedOrders.endingIn(end);
+    }
+
     /**
      * Places it in one step with all that was known, so no query finds it without its misses. Its budget counts as
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.

@@ -329,7 +329,7 @@ public final class Directory implements Registry {
                                             .map(row -> new ModelUpload(
                                                     row.sensor().id(),
                                                     row.modelAlone(kindOf(row, topology)),
-                                                    row.order()))
+                                                    row.orderOfModel(kindOf(row, topology))))
                                             .toList(),
                                     deadline))
                             .thenCompose(_ -> leap.raise(

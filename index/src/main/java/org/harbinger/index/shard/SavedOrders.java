@@ -2,7 +2,9 @@ package org.harbinger.index.shard;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import org.harbinger.api.Refusal;
+import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
@@ -32,6 +34,12 @@ public final class SavedOrders {
             saved.setPushed(carried.getPushed().toBuilder().clearNumbers().clearReport());
         }
         return saved.build();
+    }
+
+    /** For a model whose sensor has said something itself, no later than the model's end. */
+    public static SavedOrder endingIn(Habits.LastValue end) {
+        NewestObservation newest = new NewestObservation(Observation.Source.HISTORY, TimeInterval.at(end.atMillis()), (float) end.value(), false);
+        return SavedOrder.newBuilder().setNewest(newest.stored()).build();
     }
 
     /** An order that says only that an "out of service" was no later than a time, by a clock that may be a little behind. */
