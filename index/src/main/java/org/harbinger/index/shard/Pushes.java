@@ -206,13 +206,16 @@ final class Pushes {
                 && !state.uplinks.isSecondTaken(slot);
     }
 
-    /** A source may share the clock that has stepped back. Its first pushes after that then seem earlier than its last before. */
+    /**
+     * A source may share the clock that has stepped back. Its first pushes after that then seem earlier than its last before. The step
+     * may have come long before it was logged, as while the server was down.
+     */
     private static boolean stepMayHideOrder(ShardState state, int slot, Push push) {
         long lastMillis = state.uplinks.lastMillis(slot);
         long earlierMillis = lastMillis - push.getTakenAtMs();
         return 0 < earlierMillis
                 && earlierMillis <= EvidenceAge.SKEW_MILLIS
-                && Math.abs(state.time.getUndatedAtMs() - lastMillis) <= 2 * EvidenceAge.SKEW_MILLIS;
+                && lastMillis <= state.time.getUndatedAtMs() + 2 * EvidenceAge.SKEW_MILLIS;
     }
 
     /**

@@ -170,6 +170,11 @@ final class OneDock {
         contacts(Contacts.newBuilder().setUndates(true));
     }
 
+    void stepClockBackALittle(long millis) {
+        nowMillis -= millis;
+        contacts(Contacts.newBuilder().setUndates(true).setSparesPushes(true));
+    }
+
     void stepClockForward(long millis) {
         nowMillis += millis;
         contacts(Contacts.newBuilder().setGainedMs(millis));

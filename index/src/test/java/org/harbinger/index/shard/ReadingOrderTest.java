@@ -263,6 +263,48 @@ class ReadingOrderTest {
         aStepOfTheClockTakesTheDateOfASensorThatIsLeaving("on its way", true);
     }
 
+    /** The doubt is about the two dates, so it does not matter when the second push arrives. */
+    @ParameterizedTest
+    @CsvSource({"nothing, unchecked", "a push, 3", "a read, 3"})
+    void aPushFromAroundASmallStepCastsDoubtOnlyUntilSomethingLaterIsKnown(String later, String evidence) {
+        long takenMillis = dock.nowMillis;
+        dock.push(12, takenMillis);
+        dock.stepClockBackALittle(4_000);
+        dock.run(3_600_000);
+        if (later.equals("a push")) {
+            dock.push(3, dock.nowMillis);
+        } else if (later.equals("a read")) {
+            dock.answer(dock.charge(false), 3);
+        }
+
+        dock.push(0, takenMillis - 2_000);
+
+        assertThat(dock.evidence()).isEqualTo(evidence);
+    }
+
+    @Test
+    void aSmallStepThatIsFoundLongAfterItStillCastsDoubtOnAPushFromAroundIt() {
+        long takenMillis = dock.nowMillis;
+        dock.push(12, takenMillis);
+        dock.run(60_000);
+        dock.stepClockBackALittle(4_000);
+
+        dock.push(0, takenMillis - 2_500);
+
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+    }
+
+    @Test
+    void aHistoryLeavesNoRecordOfItsOrderUnderTheRulesOfTheLastRelease() {
+        dock.state = ShardStateTest.opened();
+        dock.place(null);
+
+        dock.uploadHistory(8, dock.nowMillis - 1_000);
+        dock.restart();
+
+        assertThat(dock.freeze().hasNewest()).isFalse();
+    }
+
     @Test
     void aStepOfTheClockLosesNoWaitingPush() {
         dock.charge(false);
