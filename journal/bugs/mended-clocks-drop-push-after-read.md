@@ -10,6 +10,8 @@
 
 **Cost.** For those 15 minutes, so does a delayed push that truly was earlier.
 
-**Left.** A push that is saved while the read is still under way gives way to it.
+**Its twin.** A push that was saved while the read was still under way gave way to it, since the answer seemed surely later. So did a push from just after a report or a stored sample, if it arrived first.
+While the time is a guess, an answer or a report now disputes a push that differs and seems earlier by less than the gap. An answer to a probe that was sent after the push still replaces it.
+All three cases of `PushesUnderSmallErrorsTest.shouldDoubtAReadAgainstAPushThatIsSavedDuringItAfterTheClocksAreMended` failed before.
 
 **Test.** `PushesUnderSmallErrorsTest.shouldDoubtAReadAgainstAPushWhileServersKeepTheTimeThatTheirClocksHaveLeft`.

@@ -106,12 +106,13 @@ final class DateWatch {
 
     /** Call it about once a second. Says whether it found that dates must be dropped. */
     boolean look(ShardState state) {
-        boolean lostTrack = findsLossOfTrack(leadMillis());
+        OptionalLong lossNanos = clock.lostTrackNanos();
         OptionalLong greatLossNanos = clock.lostMuchNanos();
-        boolean great = findsStepBack(state) || (lostTrack && !greatLossNanos.equals(knownGreatLossNanos));
-        if (lostTrack) {
-            knownGreatLossNanos = greatLossNanos;
-        }
+        boolean lostTrack = !lossNanos.equals(knownLossNanos) && spoilsDates(lossNanos.orElseThrow());
+        boolean great = findsStepBack(state)
+                || (!greatLossNanos.equals(knownGreatLossNanos) && spoilsDates(greatLossNanos.orElseThrow()));
+        knownLossNanos = lossNanos;
+        knownGreatLossNanos = greatLossNanos;
         if (great || lostTrack) {
             undate(!great);
         }
@@ -171,14 +172,9 @@ final class DateWatch {
     }
 
     /** The shard may have had no leader since an earlier loss. One that has dated an observation since then has dealt with it. */
-    private boolean findsLossOfTrack(long leadMillis) {
-        OptionalLong lossNanos = clock.lostTrackNanos();
-        if (lossNanos.equals(knownLossNanos)) {
-            return false;
-        }
-        knownLossNanos = lossNanos;
-        long lossMillis = lossNanos.orElseThrow() / 1_000_000 + leadMillis;
-        return clock.hasJustLostTrack()
+    private boolean spoilsDates(long lossNanos) {
+        long lossMillis = lossNanos / 1_000_000 + leadMillis();
+        return clock.isJustNow(lossNanos)
                 || (inheritedMillis != Long.MIN_VALUE && inheritedMillis <= lossMillis + EvidenceAge.SKEW_MILLIS);
     }
 

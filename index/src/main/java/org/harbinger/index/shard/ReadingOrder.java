@@ -43,7 +43,7 @@ final class ReadingOrder {
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
         NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
-        Order order = known == null || askedSince ? Order.LATER : compare(state, seen, known);
+        Order order = known == null || askedSince ? Order.LATER : compare(state, slot, seen, known);
         float value = (float) seen.value();
         if (known != null && order == Order.DISPUTED && isRoundedCopy(seen, known)) {
             // The push's figure is kept, since its repeats are compared with it.
@@ -80,9 +80,13 @@ final class ReadingOrder {
         return seen.source() == Source.HISTORY && saidNothing ? Source.ONLY_HISTORY : seen.source();
     }
 
-    private static Order compare(ShardState state, Observation seen, NewestObservation known) {
-        if (followsInItsChannel(seen, known) || precedes(known.when(), seen.when())) {
+    private static Order compare(ShardState state, int slot, Observation seen, NewestObservation known) {
+        if (followsInItsChannel(seen, known)) {
             return Order.LATER;
+        }
+        if (precedes(known.when(), seen.when())) {
+            boolean doubted = !known.says(seen.value()) && mayPrecedeLastPush(state, slot, seen, known);
+            return doubted ? Order.DISPUTED : Order.LATER;
         }
         if (precedes(seen.when(), known.when())) {
             return !known.says(seen.value()) && skewMayHideLaterPush(state, seen, known)
@@ -110,6 +114,16 @@ final class ReadingOrder {
         return seen.source() == Source.PUSHED
                 && !known.source().isHistory()
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
+    }
+
+    /** The same, where the push came first and the answer or report seems to follow it. */
+    private static boolean mayPrecedeLastPush(ShardState state, int slot, Observation seen, NewestObservation known) {
+        long aheadMillis = state.time.getClockError().getGuessedAheadMs();
+        return aheadMillis > 0
+                && seen.source().hasNumber()
+                && (known.source() == Source.PUSHED || known.source() == Source.MIXED)
+                && seen.when().isDated()
+                && state.uplinks.lastMillis(slot) > seen.when().earliestMillis() - aheadMillis;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */

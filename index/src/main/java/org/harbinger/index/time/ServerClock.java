@@ -160,7 +160,12 @@ public final class ServerClock implements Clock {
      */
     public boolean hasJustLostTrack() {
         OptionalLong lost = lostTrackNanos;
-        return lost.isPresent() && system.monotonicNanos() - lost.getAsLong() < LOST_TRACK_NANOS;
+        return lost.isPresent() && isJustNow(lost.getAsLong());
+    }
+
+    /** Whether a loss of track at this moment would still last. */
+    public boolean isJustNow(long lossNanos) {
+        return system.monotonicNanos() - lossNanos < LOST_TRACK_NANOS;
     }
 
     /** When that last happened, on the monotonic clock. */
