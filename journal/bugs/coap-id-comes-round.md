@@ -23,5 +23,13 @@ taken out, and with a new boot allowed earlier ticks. `ObserveTest.aProbeForWhic
 
 **Left.** If the wall clock was stepped, or the machine suspended, between two starts of a gateway, the second starts at an unrelated id, as RFC 7252, 4.4 advises for every start. A sensor that is armed both before and after that restart,
 within 247 s, then has one chance in 32,768 of getting its own earlier id.
+`MessageIdsTest.noIdRecursAfterARestartWithAClockThatWasSetBack` shows that, and is expected to fail. These ways to close it were weighed on paper, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Count ticks by the machine's monotonic clock | It mends a step between two starts, and breaks every quick reboot under a true clock. |
+| Count them by the servers' time | That can step too, and a request's delay would have to be waited out at each start. |
+| Arm nothing, or verify no arm's answer, for 247 s after a start | It closes the gap. But every restart of every gateway would leave its armed sensors without reports, or unverified, for four minutes. |
+| Store the last tick | It closes the gap, unless the folder is lost or put back. A gateway has no folder today, so every deployment would need one. |
 
 **Cost.** One address and port takes 100 plain reads and 100 arms a second, with 2,000 of each saved up. A gateway starts 110 ms later.

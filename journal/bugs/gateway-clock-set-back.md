@@ -5,7 +5,7 @@ for one taken on request, and so could verify a match. Any other was a minute to
 
 **Cause.** The reference gateway held a device's dates to the machine's wall clock alone.
 
-**Fix.** It takes the later of that and a steady clock, which ignores a step for 15 minutes, as a server's does. After that, or from a start with a wrong clock, a gateway has nothing to tell it the time.
+**Fix.** It takes the later of that and a steady clock, which ignores a step for 15 minutes, as a server's does.
 
 **Test.** `DeviceRadioTest.aStoredSampleIsNoYoungerForAStepBackOfTheGatewaysClock` failed before the fix.
 
@@ -13,3 +13,19 @@ for one taken on request, and so could verify a match. Any other was a minute to
 Three cases of `SampleClockTest` failed before. A second tester ran that script again, and then with five steps back and forth after the gain. No stored sample was verified, and the two that were read each time had ages of 62 s and 82 s.
 
 **Cost.** If the step put right a clock that was ahead, however briefly, replies that carry a time count as older by that much, and verify nothing, for up to 15 minutes more.
+
+## A clock that is behind from the start
+
+After those 15 minutes, or after a start with a slow clock, nothing told a gateway the time. Its stored samples were too young by the error.
+
+**Fix.** Each request now has the server's time, unless that server is unsure of it. A gateway that is over 2 s behind goes by the latest time that it was given in the last 30 s. A request that is held up can only give too early a time, which changes nothing.
+A gateway or a server of 0.3.0 ignores the field, and then has the old behaviour.
+
+| Option | Verdict |
+|---|---|
+| The server adds the gateway's error to each age | It cannot tell an age that was worked out from a date from one that the device stated. |
+| The gateway takes the servers' time in both directions | A lone server that is behind would make samples too young. |
+
+**Cost.** If the servers are the ones that are ahead, or a device shares its gateway's slow clock, replies that carry a time count as older by the difference. Over 5 s, they verify nothing. A request grows by 8 bytes.
+
+**Tests.** `DeviceRadioTest.aStoredSampleIsNoYoungerForAClockThatWasBehindFromTheStart`, `ServersTimeTest` and `TimeForGatewaysTest`.

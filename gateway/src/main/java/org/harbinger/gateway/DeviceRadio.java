@@ -85,6 +85,11 @@ public final class DeviceRadio implements Radio, AutoCloseable {
         return clock.wallMillis();
     }
 
+    @Override
+    public void noteServersTime(long millis) {
+        clock.noteServersTime(millis);
+    }
+
     /** Takes up a changed list. Sensors that keep their URL keep their arms. Any thread. */
     public void replaceDevices(Map<String, Device> listed) {
         devices = new Devices(listed);

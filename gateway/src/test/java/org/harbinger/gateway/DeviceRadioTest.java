@@ -384,7 +384,20 @@ class DeviceRadioTest {
         Reply reply = readHttpBytes(
                 "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body,
                 false,
-                () -> wall = () -> sampledMillis);
+                _ -> wall = () -> sampledMillis);
+
+        assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
+    }
+
+    @Test
+    void aStoredSampleIsNoYoungerForAClockThatWasBehindFromTheStart() throws Exception {
+        long sampledMillis = wall.getAsLong();
+        String body = "{\"value\": 7, \"time\": " + sampledMillis + "}";
+
+        Reply reply = readHttpBytes(
+                "HTTP/1.1 200 OK\r\nContent-Length: " + body.length() + "\r\n\r\n" + body,
+                false,
+                radio -> radio.noteServersTime(sampledMillis + 60_000));
 
         assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
     }
@@ -503,14 +516,14 @@ class DeviceRadioTest {
     }
 
     private Reply readHttpBytes(String answer, boolean thenReset) throws Exception {
-        return readHttpBytes(answer, thenReset, () -> {});
+        return readHttpBytes(answer, thenReset, _ -> {});
     }
 
-    private Reply readHttpBytes(String answer, boolean thenReset, Runnable afterStart) throws Exception {
+    private Reply readHttpBytes(String answer, boolean thenReset, Consumer<DeviceRadio> afterStart) throws Exception {
         try (ServerSocket device = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 DeviceRadio radio = radio(
                         Map.of("s", URI.create("http://127.0.0.1:" + device.getLocalPort())), Duration.ofSeconds(4))) {
-            afterStart.run();
+            afterStart.accept(radio);
             FutureTask<Reply> reply = new FutureTask<>(() -> read(radio));
             Thread.startVirtualThread(reply);
             device.setSoTimeout(30_000);

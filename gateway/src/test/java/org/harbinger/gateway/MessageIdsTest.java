@@ -12,6 +12,7 @@ import java.util.Random;
 import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class MessageIdsTest implements Clock {
@@ -23,6 +24,7 @@ class MessageIdsTest implements Clock {
 
     private long nowMillis;
     private long bootMillis;
+    private long setBackMillis;
 
     @Test
     void noIdComesRoundWithinItsLifetimeThroughFloodsLullsAndRestarts() throws IOException {
@@ -69,6 +71,19 @@ class MessageIdsTest implements Clock {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a gateway stores nothing of the ids that it has used",
+            withExceptions = AssertionError.class)
+    void noIdRecursAfterARestartWithAClockThatWasSetBack() throws IOException {
+        int before = boot().take(PROXY, true);
+
+        setBackMillis = START_MILLIS + 60_000;
+        nowMillis += 60_000;
+
+        assertThat(boot().take(PROXY, true)).isNotEqualTo(before);
+    }
+
     private MessageIds boot() throws IOException {
         nowMillis += START_MILLIS;
         bootMillis = nowMillis;
@@ -82,6 +97,6 @@ class MessageIdsTest implements Clock {
 
     @Override
     public long wallMillis() {
-        return 1_800_000_000_000L + nowMillis;
+        return 1_800_000_000_000L + nowMillis - setBackMillis;
     }
 }

@@ -57,6 +57,9 @@ public interface Radio {
         return 0;
     }
 
+    /** A server's clock has just shown this Unix time. It comes before that server's probes. */
+    default void noteServersTime(long millis) {}
+
     /** Says where reports go from now on. Called once by each relay, before anything else. */
     default void listen(Listener listener) {}
 

@@ -230,6 +230,9 @@ public final class Relay implements Receiver {
         Report.Builder report = Report.newBuilder();
         if (request.getGateway().equals(gateway)) {
             offered += request.getProbesCount();
+            if (request.getWallMs() > 0) {
+                radio.noteServersTime(request.getWallMs());
+            }
             if (request.getReadsPerS() > 0) {
                 airtime.limitTo(request.getReadsPerS());
             }

@@ -9,12 +9,12 @@ import org.harbinger.core.ledger.GatewayMeter;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
 import org.harbinger.protocol.wire.SensorSeq;
 import org.harbinger.protocol.wire.Watch;
-import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,7 @@ final class GatewayLink {
     private final long sender;
     private final GatewayPort port;
     private final AtomicLong nonces;
-    private final Clock clock;
+    private final ServerClock clock;
     private final GatewayMeter meter;
     private final CusumDetector rushes = new CusumDetector();
     /** Null also if it has no address. */
@@ -86,7 +86,14 @@ final class GatewayLink {
     private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
-    GatewayLink(String id, int number, long sender, GatewayPort port, AtomicLong nonces, Clock clock, long nowMillis) {
+    GatewayLink(
+            String id,
+            int number,
+            long sender,
+            GatewayPort port,
+            AtomicLong nonces,
+            ServerClock clock,
+            long nowMillis) {
         this.clock = clock;
         this.id = id;
         this.mark = number % MARKS;
@@ -297,6 +304,7 @@ final class GatewayLink {
         }
         sentNonce = nonces.incrementAndGet() * MARKS + mark;
         sentWallMillis = clock.wallMillis();
+        request.setWallMs(clock.givesAges() && clock.error().getGuessedAheadMs() == 0 ? sentWallMillis : 0);
         port.send(
                 gateway.address(),
                 request.setSender(sender).setNonce(sentNonce).setGateway(id).build());

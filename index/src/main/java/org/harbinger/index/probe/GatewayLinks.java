@@ -12,8 +12,8 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
+import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Watch;
-import org.harbinger.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's links to gateways, made on first use and kept in step with the metadata. Only the group's loop may use it. */
@@ -25,7 +25,7 @@ final class GatewayLinks {
     private final GatewayPort port;
     private final Supplier<Topology> topology;
     private final ReportInbox inbox;
-    private final Clock clock;
+    private final ServerClock clock;
     private final AtomicLong nonces = new AtomicLong();
     private final Map<String, GatewayLink> byId = new LinkedHashMap<>();
     /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
@@ -33,7 +33,7 @@ final class GatewayLinks {
 
     private long metadataVersion = -1;
 
-    GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology, Clock clock) {
+    GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology, ServerClock clock) {
         this.clock = clock;
         this.sender = sender;
         this.port = port;

@@ -38,7 +38,8 @@ public final class SavedOrders {
 
     /** For a model whose sensor has said something itself, no later than the model's end. */
     public static SavedOrder endingIn(Habits.LastValue end) {
-        NewestObservation newest = new NewestObservation(Observation.Source.HISTORY, TimeInterval.at(end.atMillis()), (float) end.value(), false);
+        NewestObservation newest = new NewestObservation(
+                Observation.Source.HISTORY, TimeInterval.at(end.atMillis()), (float) end.value(), false);
         return SavedOrder.newBuilder().setNewest(newest.stored()).build();
     }
 

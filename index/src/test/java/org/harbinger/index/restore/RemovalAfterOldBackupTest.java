@@ -12,7 +12,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup of 0.3.0 does not say whether a model ends in a history or in what its sensor said. */
 class RemovalAfterOldBackupTest {
-    private static final Sensor DOCK = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12).withDevice("", 0);
+    private static final Sensor DOCK =
+            Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12).withDevice("", 0);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -106,7 +106,11 @@ class PushesUnderSmallErrorsTest {
         cluster.settle();
         long takenMillis = cluster.clock("s0").wallMillis();
         cluster.await(cluster.registry()
-                .push(unread.stream().map(one -> PushedReading.of(one.id(), 25, takenMillis)).toList(), ""));
+                .push(
+                        unread.stream()
+                                .map(one -> PushedReading.of(one.id(), 25, takenMillis))
+                                .toList(),
+                        ""));
         cluster.runSeconds(5);
 
         cluster.machine("s0").clock().jump(Duration.ofSeconds(-3));
