@@ -328,7 +328,7 @@ public final class Directory implements Registry {
                                                     .filter(row -> row.modelFits(now.sensor()) && !row.hasOrderOf(now)))
                                             .map(row -> new ModelUpload(
                                                     row.sensor().id(),
-                                                    row.modelAlone(kindOf(row, topology)),
+                                                    row.modelAlone(kindOf(row, topology), shards.takeAsOf()),
                                                     row.orderOfModel(kindOf(row, topology))))
                                             .toList(),
                                     deadline))
