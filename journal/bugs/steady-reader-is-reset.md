@@ -20,7 +20,11 @@ The reset stays as the guard of promise 1.
 
 **Test.** `SteadyReaderTest`, whose server's clock moves only as the reader reads. The script now gets 33 whole answers of 33.
 
-**What no fix can cover.** A row that has been written cannot be taken back. So a reader is still reset if it slows down during the last piece, or is slower than assumed when nearly all of a large answer is verified rows.
+A reader that was slower than assumed was still reset when the last piece was nearly all of the answer. [That is fixed for plain JSON](steady-reader-of-top-is-reset.md).
+
+**What no fix can cover.** A reader that slows down during the last piece is reset. Take two readers that behave alike until a row is written as verified, after which one slows down. The server sends both the same label, and cannot take it back.
+Ending the slow one's answer late would break promise 1. So the only way to spare it is to verify nothing in an answer that the socket cannot take at once, for every reader, and even then the kernel may have no room.
+`SlowReaderOfTopTest.aReaderThatSlowsDownInTheLastPieceHasItsAnswer` is expected to fail.
 
 **Cost.** A slow reader gets fewer verified rows. So does a fast one whose last piece is over 256 kB, or over its HTTP/2 window: it loses those with 0.25 to 1 s left.
 Answers of 1,150 to 2,500 rows that have a verified one now go in several pieces. That was not timed.

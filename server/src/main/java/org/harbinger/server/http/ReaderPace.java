@@ -20,6 +20,9 @@ public final class ReaderPace {
     /** That guess costs a fast client the verifications that end within this time. */
     private static final long MOST_ASSUMED_NANOS = 1_000_000_000;
 
+    /** The buffers on the way take about two pieces, so the third is the first to wait for the client from start to end. */
+    static final int TRIAL_BYTES = 3 * Content.PIECE_BYTES;
+
     private int roomBytes = ROOM_BYTES;
     private long longestWaitNanos;
 
@@ -31,6 +34,11 @@ public final class ReaderPace {
     /** No more than this can leave at once, because of flow control or other replies. */
     void setRoom(int bytes) {
         roomBytes = Math.clamp(bytes, 0, ROOM_BYTES);
+    }
+
+    /** Whether the client must be sent more than it has been, before its pace for a last piece of this size can be known. */
+    public static boolean needsTrial(long sentBytes, int lastPieceBytes) {
+        return lastPieceBytes > ROOM_BYTES && sentBytes < TRIAL_BYTES;
     }
 
     /** A generous estimate of when the client will have a last piece of this size, and all before it. */

@@ -109,6 +109,7 @@ class HeldTailTest implements Clock {
             socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
             socket.getOutputStream().write(("GET " + SEARCH + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
             assertThat(socket.getInputStream().read()).isEqualTo('H');
+            Padding.skip(socket);
 
             leapNanos = HOUR_NANOS;
             while (front.connections() > 0) {
@@ -128,7 +129,7 @@ class HeldTailTest implements Clock {
     void aSocketThatWasEmptiedMeanwhileNeverGetsTheEnd(boolean http2) throws IOException {
         List<Socket> sockets = new ArrayList<>();
         for (int limit = 1_200; limit <= 3_600; limit += 400) {
-            Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+            Socket socket = Padding.connect(port);
             sockets.add(socket);
             ask(socket, http2, SEARCH + "&limit=" + limit);
         }
@@ -172,16 +173,18 @@ class HeldTailTest implements Clock {
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
-    /** Returns once the reply has begun. */
+    /** Returns once the reply's last piece has begun. */
     private static void ask(Socket socket, boolean http2, String target) throws IOException {
         if (http2) {
             RawHttp2 client = new RawHttp2(socket, 1 << 30);
             client.widen(0, 1 << 30);
             client.get(1, target);
             client.next(HEADERS);
+            Padding.skip(client);
         } else {
             socket.getOutputStream().write(("GET " + target + " HTTP/1.1\r\n\r\n").getBytes(US_ASCII));
             assertThat(socket.getInputStream().read()).isEqualTo('H');
+            Padding.skip(socket);
         }
     }
 

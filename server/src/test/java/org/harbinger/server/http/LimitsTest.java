@@ -265,14 +265,16 @@ class LimitsTest {
             String circle = "/v1/search?kind=bike-dock&gte=5&lon=0&lat=" + lat + "&radius=";
             server.write("GET", circle + "1&confidence=1&wait_ms=4000", "");
             String top = circle + "9000000&mode=top&limit=10000&wait_ms=0";
-            Socket socket = http2 ? connect(server.port) : send(server.port, "GET " + top + " HTTP/1.0\r\n\r\n");
+            Socket socket = Padding.connect(server.port);
             clients.add(socket);
             RawHttp2 client = http2 ? new RawHttp2(socket, 1_000) : null;
             if (client != null) {
                 client.get(1, top);
+            } else {
+                Padding.skip(send(socket, "GET " + top + " HTTP/1.0\r\n\r\n"));
             }
             String start = client != null
-                    ? client.next(DATA).payload()
+                    ? Padding.skip(client)
                     : new String(socket.getInputStream().readNBytes(1_000), ISO_8859_1);
             if (start.contains("verified-match")) {
                 Thread.sleep(5_000);
