@@ -71,4 +71,4 @@ It counts its seeds again [before it follows a recovery](bugs/empty-server-joins
 | A snapshot drops acknowledged entries from a follower's disk | [It does not](snapshot-over-longer-log.md). A new case of that test restarts the follower and wipes the leader, and the write survives. |
 | Servers of one history go on serving inside another, or have their logs overwritten | Not since frames name their history. `RivalHistoriesTest` and `LoneStartTest` read every sensor back afterwards. |
 | Restarted clients take the old cluster again | The old cluster now waits, so there is nothing to take. It stays true beside one that was only cut off, and after a restore into a new cluster. |
-| Two clusters from 0.1.0 with one set of credentials | By reasoning, not run: each draws its own fork once its upgrade is finalized, and they are rivals from then on. A folder from before that still passes for either. |
+| Two clusters from 0.1.0 with one set of credentials | [As a test shows](bugs/clusters-without-ids.md), each draws its own fork once its upgrade is finalized, and they are rivals from then on. A folder from before that still passes for either. |

@@ -15,6 +15,9 @@ That fits the 40 s of the earlier runs, though the longest wait here was 30 s.
 
 **Cost.** A last try that would have succeeded just after 30 s now gets a 503, and may still be saved.
 
+**What remains breaks no promise.** A write can still wait 33 s for its 503, which is [the stated limit](../../docs/reference/limits.md), and `RetryDeadlineTest` holds it to that.
+`/readyz` passes meanwhile, since it is [promised never to fail](../../docs/operating/proxies.md#check-a-servers-health) only because a group has no majority. All servers are alike then, so failing it would take away their searches too.
+
 ## The keys
 
 **Cause.** A server whose loops are late takes keys only if the metadata group confirms that it has missed nothing. That needs a leader, and a replica with nothing left to apply. After a restart of all there is neither.

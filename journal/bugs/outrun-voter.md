@@ -11,4 +11,10 @@
 **What remains.** A disk that cannot take its groups' bytes even in such blocks still holds up a change until the load eases. With fsyncs of 1.5 s, that is about 2.7 MB a second.
 
 **Test.** `OutrunVoterTest.theDrainEndsIfTheSlowVoterFallsBehind`.
-`theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll` is expected to fail. Slowing the writes to that disk's rate would end it, and has not been tried.
+`theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll` is expected to fail. Three other ways were thought through, and none was built.
+
+| Option | Why not |
+|---|---|
+| Slow the writes to that disk's rate | One slow disk would then refuse writes, which a dead server does not. |
+| Change without the slow voter's answer | The gate's witnesses rely on three voters knowing of the change. |
+| Drop the slow voter as if it were dead | The drain in the test would still lack a third server. With a spare server it could help, but the planner would also have to keep that disk out. |

@@ -17,7 +17,11 @@
 Once the dead server has been dropped, a follower stores that the change is settled. Its answers to empty heartbeats wait for that fsync. The leader sent pulses only while entries were under way, so it took its only follower for silent.
 It now sends a pulse to any follower that has been silent for two ticks.
 
-**What remains.** If two disks of three are slow while the third server returns, `status` shows a group without a leader. That has not been traced, and `shouldMoveNoLeadWhoseElectionNeedsASlowDisk` is expected to fail. No test yet shows that `canBeElectedQuickly` is needed.
+**Two slow disks.** If two disks of three were slow while the third server returned, most groups lost their leaders at once. We guessed again that the controller moved leads, and a trace again showed no move.
+The returning replica's survey went on without the follower whose answer waited for its disk, so the leader raised a fence against that follower. The follower lowered it at once, but each repeat of the survey raised it again before a pulse was answered.
+The leader so heard nothing for a second, and stepped down. It now counts a follower's answer to a fence as a sign of life. That decides only whether it keeps its lead and the member, and counts toward no commit or read.
+
+`shouldMoveNoLeadWhoseElectionNeedsASlowDisk` now passes, as it did with 15 other seeds. It also shows that `canBeElectedQuickly` is needed: without that, a group has no leader 30 s after the return.
 
 **Cost.** One more small message each tick to a silent member, until that is dropped.
 

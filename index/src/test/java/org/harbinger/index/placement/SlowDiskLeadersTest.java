@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class SlowDiskLeadersTest {
@@ -83,9 +82,6 @@ class SlowDiskLeadersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "not traced: journal/bugs/slow-disk-beside-dead-server.md",
-            withExceptions = AssertionError.class)
     void shouldMoveNoLeadWhoseElectionNeedsASlowDisk() {
         cluster.settle();
         String quick = cluster.running().getLast();
