@@ -52,6 +52,8 @@ Take five servers. One is dead, the others reboot together, and two of them come
 give the same files and the same messages. After the 60 s the later time is taken, by which evidence is oldest. If that was the wrong one, the shards drop their dates when the fifth server returns.
 In the same way, a minority that boots with one new error, and hears nobody else for 60 s, goes by it.
 
+[Gateways can show](gateways-as-witnesses.md) that a guess is behind, and the shards then drop their dates.
+
 A guess must still give no wrong label. So a leader logs by how much its time may be ahead, and a push that differs from a read or report, and seems earlier by less than that, leaves its sensor unchecked.
 It was dropped before, which `WrongClockAtStartTest.shouldNotMatchAgainstALaterPushWhileTheTimeIsAGuess` showed. That covers a pair with one fast clock too.
 A move is still dated by the guess, so the pushes of that span after it are dropped, and its sensor is unchecked meanwhile.

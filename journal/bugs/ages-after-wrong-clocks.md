@@ -96,4 +96,4 @@ The test that is expected to fail stops its gateway, and still fails. That shard
 
 **Why no rule can mend that.** Take a stop of 70 s with the clock set back by 60, and a stop of 10 s with a true clock. With no clock that outlasted the stop, the disk and every input are the same, so the answer is too.
 An age that is right for the second is too young for the first, and the step can be of any size. So the only safe answer is no age after any reboot, which means reading every sensor again. The brief forbids that.
-This does not cover a step of under 5 s beside a running gateway, or a second gateway that stayed up. Those could be narrowed, and have not been.
+This does not cover a step of under 5 s beside a running gateway, or a second gateway that stayed up. [Any gateway is now a witness](../gateways-as-witnesses.md), of a step of over 2 s, and for a lone server also by its wall clock.

@@ -1,28 +1,29 @@
-# An error that all servers share puts pushes out of order, and makes ages too young (open)
+# An error that all servers shared put pushes out of order, and made ages too young
 
-**Found** by reading the code. The simulation confirms each case in `GatewayAsWitnessTest`, where they are expected to fail.
+**Found** by reading the code. The simulation confirmed each case.
 
-**How it shows.** The servers' clocks are wrong alike, or there is one server. The gateways' clocks are true.
+**How it showed.** The servers' clocks were wrong alike, or there was one server. The gateways' clocks were true.
 
-| The servers' clocks | What happens |
+| The servers' clocks | What happened |
 |---|---|
-| Are 0.9 s or 1.9 s behind | A delayed push replaces a later read. |
-| Are 1.9 s ahead | A read wins over a push from during it. |
-| Are 4 s or 120 s ahead | A push from after a read is dropped. |
-| Step forward in a reboot, and the gateway stops too | A delayed push replaces a later read. |
-| Step back in a reboot, and the last read's gateway is silent | Ages are too young, though another gateway answers. |
-| Step back by 60 s during a suspend of 120 s | Ages are too young. |
+| Were 0.9 s or 1.9 s behind | A delayed push replaced a later read. |
+| Were 1.9 s ahead | A read won over a push from during it. |
+| Were 4 s or 120 s ahead | A push from after a read was dropped. |
+| Stepped forward in a reboot, and the gateway stopped too | A delayed push replaced a later read. |
+| Stepped back in a reboot, and the last read's gateway was silent | Ages were too young, though another gateway answered. |
+| Stepped back by 60 s during a suspend of 120 s | Ages were too young. |
+| All differed after a power cut, and the latest was behind | Ages were too young, if the gateways had restarted too. |
 
-**Cause.** Servers compare their time only with each other, and with the monotonic clock of one gateway.
+**Cause.** Servers compared their time only with each other, and with the monotonic clock of one gateway.
 
-**What was tried.** This fix was drafted, but not finished or run. Nothing shows it to be impossible.
+**Fix.** [Gateways are witnesses](../gateways-as-witnesses.md), by both of their clocks. That page has the options, the attempt that was rejected, and the cost.
 
-- Each report carries its gateway's wall clock, and the shard logs both clocks of every gateway.
-- A lead of up to 5 s widens the interval of each read and report. A greater one disputes a push that it would put on the other side.
-- Any gateway may show a step back, after a start or a leap. A wall clock counts for that only where no majority of several servers keeps the time.
+**Tests.** Fourteen cases of `GatewayAsWitnessTest` that were expected to fail, and its `shouldGiveNoAgeByAGuessThatGatewaysContradict`.
 
-Allowing 2 s on every lone server needs no new field. But with true clocks it would dispute each push of another value in the 2 s after a read.
+**What no rule can reach.** Two cases there are still expected to fail.
 
-**What no rule can reach.** If the gateway is wrong alike, the cluster gets the same messages as it would from a later push under true clocks.
+- If the gateways are wrong alike, or too few are right to outvote the servers, the cluster gets the same messages as it would from a later push under true clocks.
+- If the servers guess a time that is behind, and no gateway answers, they see what a shorter power cut would show.
 
-**Cost.** None, since nothing has changed.
+**Left.** While the servers are over 5 s behind, a delayed push disputes a read only if it arrives once the read's time by the gateways is within 5 s. One that arrives sooner looks like a prompt push by the servers' own clock, and replaces the read.
+Disputing those too would blind every such sensor of a lone server whose gateway is ahead.

@@ -13,4 +13,4 @@ Widening at every step or reboot was ruled out on paper. After a day's outage wi
 
 **Test.** `PushAfterStepForwardTest.shouldKeepTheReadIfTheClocksWereBehind`, which was expected to fail.
 
-**Left.** A push that arrives before the gateway has answered is still believed. If that gateway restarted too, or its own wall clock stepped alike, no clock shows the step: the same data follow from true clocks and a later push.
+**Left.** A push that arrives before the gateway has answered is still believed. If the gateways restarted too, [their wall clocks](../gateways-as-witnesses.md) show the step, unless those were wrong alike: the same data then follow from true clocks and a later push.

@@ -389,6 +389,7 @@ public final class Relay implements Receiver {
                 .setGateway(gateway)
                 .setBootId(bootId)
                 .setClockMs(nowMillis)
+                .setWallMs(clock.wallMillis())
                 .setSettledMs(settle(nowMillis))
                 .setOffered(offered)
                 .setReportsHeard(reportsHeard)

@@ -20,7 +20,6 @@ import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.Crossing;
-import org.harbinger.index.shard.wire.GatewayClock;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Outcome;
@@ -85,7 +84,7 @@ final class ContactPipeline {
         this.topology = topology;
         this.links = new GatewayLinks(term.id(), port, inbox, topology, clock);
         this.settlement = new Settlement(links, this::addClose);
-        this.dates = new DateWatch(clock, state);
+        this.dates = new DateWatch(clock, state, links);
         this.waiters = new Waiters(loop);
         port.listen(term.id(), report -> inbox.offer(report, monotonicMillis()));
     }
@@ -139,6 +138,7 @@ final class ContactPipeline {
         tickMillis = term.tickMillis();
         rests.endThoseOver(nowMillis);
         links.followMetadata(nowMillis);
+        dates.noteAnyLeap();
         inbox.drain(arrival -> hear(arrival.report(), Math.min(arrival.atMillis(), nowMillis)));
         return true;
     }
@@ -153,11 +153,7 @@ final class ContactPipeline {
         for (int i = earlierCloses; i < nextEntry.getClosesCount(); i++) {
             nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
         }
-        if (nextEntry.getClosesCount() > earlierCloses) {
-            logClock(report, nextEntry.getCloses(earlierCloses).getId(), arrivedWallMillis);
-        }
-        dates.hear(report, arrivedWallMillis);
-        link.askedWallMillis(report).ifPresent(asked -> dates.pace(clockIn(report, asked, arrivedWallMillis)));
+        link.takeAskedWallMillis(report).ifPresent(asked -> dates.hear(report, asked, arrivedWallMillis));
         for (Outcome crossing : report.getCrossingsList()) {
             if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
                     && nextEntry.getCrossingsCount() < MOST_CROSSINGS
@@ -179,24 +175,6 @@ final class ContactPipeline {
     boolean hasJustAnswered(int slot) {
         SensorTable table = state.contents().table();
         return table.fullAtMillis(slot) > tickMillis && rests.includes(table.id(slot));
-    }
-
-    /** The report holds the outcome of this sensor's charge, and so was made after that. */
-    private void logClock(Report report, String id, long arrivedWallMillis) {
-        OpenCharge charge = state.openCharges().get(id);
-        if (charge != null && !charge.getSuperseded()) {
-            nextEntry.setGatewayClock(clockIn(report, charge.getChargedAtMs(), arrivedWallMillis));
-        }
-    }
-
-    private static GatewayClock clockIn(Report report, long askedWallMillis, long arrivedWallMillis) {
-        return GatewayClock.newBuilder()
-                .setBootId(report.getBootId())
-                .setClockMs(report.getClockMs())
-                .setSleptMs(report.getSleptMs())
-                .setWallMs(askedWallMillis)
-                .setHeardMs(arrivedWallMillis)
-                .build();
     }
 
     boolean isFull() {
@@ -319,7 +297,7 @@ final class ContactPipeline {
         }
         Accounts.arrivedJustAfterAContact(state, Rests.MILLIS).forEach(id -> rests.begin(id, nowMillis));
         dates.addFindingsTo(entry);
-        ClockError error = clock.error();
+        ClockError error = dates.clockError();
         if (!error.equals(ClockError.getDefaultInstance())) {
             entry.setClockError(error);
         }

@@ -4,47 +4,48 @@ import java.util.OptionalLong;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.shard.Misdating;
 import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.GatewayClock;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Report;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a leader when its shard's dates would make evidence too young: they are from a clock that was ahead, another server's or its
  * own before it went back, or its own may have missed a suspend.
  *
- * <p>A reboot leaves servers no record of the time that has passed. A gateway that stayed up has one, in its monotonic clock.
+ * <p>Where no server can see the error, gateways may: see {@link StepWitnesses} and {@link WallWitnesses}.
  */
-final class DateWatch {
+final class DateWatch implements StepWitnesses.Steps {
     /** More than civil time slews between two looks. */
     private static final long SLEW_MILLIS = 10;
 
     /** A server that has held the shard for longer has kept time itself, so a faulty gateway cannot cost the shard its dates. */
     private static final long JUST_STARTED_NANOS = 900_000_000_000L;
 
-    /** A smaller gain is slewed, or is the difference between two leaders. */
-    private static final long LEAST_STEP_MILLIS = 2_000;
-
-    /** A gateway that is silent for so long gives way to another as the measure of gains. */
-    private static final long PACER_SILENCE_NANOS = 30_000_000_000L;
+    /** A change of civil time's lead between two tasks, or of the gateways' lead, that is worth acting on. */
+    private static final long LEAP_MILLIS = 1_000;
 
     private final ServerClock clock;
+    private final GatewayLinks links;
+    private final StepWitnesses steps;
+    private final WallWitnesses walls = new WallWitnesses();
     /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
     private long datedLeadMillis = Long.MIN_VALUE;
 
     /** The latest date that earlier leaders gave. */
     private final long inheritedMillis;
 
-    private final long inheritedUndatedMillis;
+    /** The gateways' lead: an earlier leader's figure, until this one has its own. */
+    private long gatewaysAheadMillis;
 
-    /** What an earlier leader logged, until that gateway has been heard. */
-    private @Nullable GatewayClock witness;
-
-    /** The last reading of the gateway's clock against which a step forward shows. */
-    private GatewayClock pacer;
-
-    private long pacerHeardNanos;
+    private long offeredAheadMillis;
+    private boolean mayHaveRebooted;
+    private long lastLeadMillis;
+    private long lastSleptMillis;
+    private boolean leapt;
+    /** A report that answers no later request may be from before the last leap. */
+    private long leapNonce;
 
     /** What has been found, and is not yet known to be in the log. */
     private final Contacts.Builder unsaved = Contacts.newBuilder();
@@ -53,59 +54,102 @@ final class DateWatch {
     private boolean witnessedStepBack;
     private OptionalLong knownLossNanos = OptionalLong.empty();
 
-    DateWatch(ServerClock clock, ShardState state) {
+    DateWatch(ServerClock clock, ShardState state, GatewayLinks links) {
         this.clock = clock;
-        this.pacer = state.time().getGatewayClock();
-        this.pacerHeardNanos = clock.monotonicNanos();
+        this.links = links;
         this.inheritedMillis = Misdating.latestMillis(state);
-        this.inheritedUndatedMillis = state.time().getUndatedAtMs();
         boolean justStarted = clock.monotonicNanos() - state.heldSinceNanos() < JUST_STARTED_NANOS;
-        this.witness =
-                justStarted && state.time().hasGatewayClock() ? state.time().getGatewayClock() : null;
+        this.steps = new StepWitnesses(clock, state.time(), justStarted, this);
+        // Before cluster version 9, the log has neither the time nor the gateways' lead.
+        this.mayHaveRebooted = justStarted && state.time().getWallMs() != 0;
+        this.gatewaysAheadMillis = state.time().getClockError().getGatewaysAheadMs();
+        this.offeredAheadMillis = gatewaysAheadMillis;
+        this.lastLeadMillis = leadMillis();
+        this.lastSleptMillis = clock.sleptMillis();
     }
 
-    /** Any delay makes the cluster's time seem to have advanced further, so none can raise a false alarm. */
-    void hear(Report report, long arrivedMillis) {
-        GatewayClock logged = witness;
-        if (logged != null && logged.getBootId() == report.getBootId() && clock.isCompared()) {
-            witness = null;
-            double passedMillis = ((double) report.getClockMs() - (double) logged.getClockMs()) * (1 - Transit.DRIFT);
-            witnessedStepBack = (double) (arrivedMillis - logged.getWallMs() + EvidenceAge.SKEW_MILLIS) < passedMillis;
+    /** Call it before any report is heard in a task. After a leap of the clock, it asks every gateway as soon as the time is known. */
+    void noteAnyLeap() {
+        long leadMillis = leadMillis();
+        long sleptMillis = clock.sleptMillis();
+        if (Math.abs(leadMillis - lastLeadMillis) > LEAP_MILLIS || sleptMillis - lastSleptMillis > LEAP_MILLIS) {
+            steps.noteGap();
+            walls.forget();
+            leapt = true;
+            leapNonce = links.lastNonce();
+        }
+        lastLeadMillis = leadMillis;
+        lastSleptMillis = sleptMillis;
+        if (leapt && knowsTime()) {
+            leapt = false;
+            links.askAll(monotonicMillis());
         }
     }
 
-    /**
-     * Looks for a step forward. Only a gain that no delay explains counts, and then at the most that it may be.
-     *
-     * @param now of a report that was made between its {@code wall_ms} and its {@code heard_ms}
-     */
-    void pace(GatewayClock now) {
-        boolean same = pacer.getBootId() == now.getBootId();
-        boolean hasPacer = pacer.getHeardMs() != 0;
-        if (!clock.isCompared()
-                || clock.isInDoubt()
-                || now.getWallMs() > now.getHeardMs() + SLEW_MILLIS
-                || (hasPacer && !same && clock.monotonicNanos() - pacerHeardNanos < PACER_SILENCE_NANOS)) {
+    /** The report was made between these two times. */
+    void hear(Report report, long askedMillis, long arrivedMillis) {
+        if (!knowsTime() || report.getNonce() <= leapNonce || askedMillis > arrivedMillis + SLEW_MILLIS) {
             return;
         }
-        double passedMillis = countedMillis(now) - countedMillis(pacer);
-        double leastGainMillis = (double) (now.getWallMs() - pacer.getHeardMs()) - passedMillis * (1 + Transit.DRIFT);
-        if (hasPacer && same && passedMillis >= 0 && leastGainMillis > LEAST_STEP_MILLIS) {
-            long gainMillis = now.getHeardMs() - pacer.getWallMs() - (long) (passedMillis * (1 - Transit.DRIFT));
-            unsaved.setGainedMs(unsaved.getGainedMs() + gainMillis);
-        } else if (hasPacer && same && now.getHeardMs() - now.getWallMs() > LEAST_STEP_MILLIS) {
-            return; // A step may lie between the request and this report, so the next must show it.
+        GatewayClock reading = GatewayClock.newBuilder()
+                .setGateway(report.getGateway())
+                .setBootId(report.getBootId())
+                .setClockMs(report.getClockMs())
+                .setSleptMs(report.getSleptMs())
+                .setWallMs(askedMillis)
+                .setHeardMs(arrivedMillis)
+                .build();
+        steps.hear(reading);
+        if (walls.hear(reading, report.getWallMs(), monotonicMillis())) {
+            weighWalls();
         }
-        pacer = now;
-        pacerHeardNanos = clock.monotonicNanos();
     }
 
-    private static double countedMillis(GatewayClock reading) {
-        return (double) reading.getClockMs() + (double) reading.getSleptMs();
+    /** Takes the gateways' lead. If they dissent, more of them are asked first. */
+    private void weighWalls() {
+        long nowMillis = monotonicMillis();
+        if (walls.dissent(nowMillis) && !links.consultBystanders(nowMillis)) {
+            return;
+        }
+        walls.aheadMillis(clock.isUpheld(), nowMillis).ifPresent(aheadMillis -> {
+            long risenMillis = aheadMillis - gatewaysAheadMillis;
+            if (mayHaveRebooted && clock.isUnproven() && !steps.isSettled() && risenMillis > EvidenceAge.SKEW_MILLIS) {
+                steps.forget();
+                back(false);
+            } else if (gatewaysAheadMillis > EvidenceAge.SKEW_MILLIS && risenMillis < -LEAP_MILLIS) {
+                forward(gatewaysAheadMillis + LEAP_MILLIS);
+            }
+            mayHaveRebooted = false;
+            gatewaysAheadMillis = aheadMillis;
+        });
+    }
+
+    @Override
+    public void back(boolean small) {
+        witnessedStepBack = true;
+        datedLeadMillis = Long.MIN_VALUE;
+        undate(small);
+    }
+
+    @Override
+    public void forward(long mostMillis) {
+        unsaved.setGainedMs(unsaved.getGainedMs() + mostMillis);
+    }
+
+    /** For the next entry. */
+    ClockError clockError() {
+        offeredAheadMillis = gatewaysAheadMillis;
+        ClockError error = clock.error();
+        return gatewaysAheadMillis == 0
+                ? error
+                : error.toBuilder().setGatewaysAheadMs(gatewaysAheadMillis).build();
     }
 
     /** Call it about once a second. Says whether it found that dates must be dropped. */
     boolean look(ShardState state) {
+        if (knowsTime()) {
+            weighWalls();
+        }
         OptionalLong lossNanos = clock.lostTrackNanos();
         OptionalLong greatLossNanos = clock.lostMuchNanos();
         boolean lostTrack = !lossNanos.equals(knownLossNanos) && spoilsDates(lossNanos.orElseThrow());
@@ -113,10 +157,15 @@ final class DateWatch {
                 || (!greatLossNanos.equals(knownGreatLossNanos) && spoilsDates(greatLossNanos.orElseThrow()));
         knownLossNanos = lossNanos;
         knownGreatLossNanos = greatLossNanos;
+        if (great) {
+            steps.forget();
+        }
         if (great || lostTrack) {
             undate(!great);
         }
-        return great || lostTrack;
+        boolean found = great || lostTrack || witnessedStepBack;
+        witnessedStepBack = false;
+        return found;
     }
 
     private void undate(boolean sparesPushes) {
@@ -125,12 +174,14 @@ final class DateWatch {
     }
 
     boolean hasFindings() {
-        return unsaved.getUndates() || unsaved.getGainedMs() != 0;
+        return unsaved.getUndates()
+                || unsaved.getGainedMs() != 0
+                || Math.abs(gatewaysAheadMillis - offeredAheadMillis) > LEAP_MILLIS;
     }
 
     /** Moves what has been found into an entry. */
     void addFindingsTo(Contacts.Builder entry) {
-        entry.mergeFrom(unsaved.build());
+        entry.mergeFrom(unsaved.build()).addAllGatewayClocks(steps.takeUnlogged());
         unsaved.clear();
     }
 
@@ -148,7 +199,7 @@ final class DateWatch {
 
     private boolean findsStepBack(ShardState state) {
         // Earlier leaders dated by this time, and pushes are accepted by it, so its step back spoils their dates too.
-        if (clock.isCompared() && !clock.isInDoubt()) {
+        if (knowsTime()) {
             noteDating();
         }
         long leadMillis = leadMillis();
@@ -158,11 +209,7 @@ final class DateWatch {
         } else if (datedLeadMillis > leadMillis) {
             datedLeadMillis = Math.max(leadMillis, datedLeadMillis - SLEW_MILLIS);
         }
-        witnessedStepBack &= state.time().getUndatedAtMs() == inheritedUndatedMillis;
-        return wentBack
-                || witnessedStepBack
-                || missedStepBack(state)
-                || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
+        return wentBack || missedStepBack(state) || (clock.isCompared() && Misdating.shows(state, clock.wallMillis()));
     }
 
     /** The cluster's time may have gone back while the shard had no leader, or one that was replaced before it could log that. */
@@ -176,6 +223,14 @@ final class DateWatch {
         long lossMillis = lossNanos / 1_000_000 + leadMillis();
         return clock.isJustNow(lossNanos)
                 || (inheritedMillis != Long.MIN_VALUE && inheritedMillis <= lossMillis + EvidenceAge.SKEW_MILLIS);
+    }
+
+    private boolean knowsTime() {
+        return clock.isCompared() && !clock.isInDoubt();
+    }
+
+    private long monotonicMillis() {
+        return Math.floorDiv(clock.monotonicNanos(), 1_000_000);
     }
 
     private long leadMillis() {

@@ -73,6 +73,10 @@ final class GatewayLink {
     private long unregisteredSinceMillis;
     private long sentNonce;
     private long sentWallMillis;
+    /** The first request since one was answered, or 0. On a busy link, no report may answer the last. */
+    private long timedNonce;
+
+    private long timedWallMillis;
     private long askedMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long heardMillis = NEVER;
@@ -190,11 +194,21 @@ final class GatewayLink {
         return ++crossings <= Math.max(LEAST_CROSSINGS_A_SECOND, capacityPerSecond());
     }
 
-    /** When the request that a report answers was sent, if that was the last one. */
-    OptionalLong askedWallMillis(Report report) {
-        return report.getNonce() == sentNonce && sentNonce != 0
-                ? OptionalLong.of(sentWallMillis)
-                : OptionalLong.empty();
+    /** A time before which a report cannot have been made, if one is known. Call it once for each report. */
+    OptionalLong takeAskedWallMillis(Report report) {
+        boolean timed = timedNonce != 0 && report.getNonce() >= timedNonce && report.getNonce() % MARKS == mark;
+        if (timed) {
+            timedNonce = 0;
+        }
+        if (report.getNonce() == sentNonce && sentNonce != 0) {
+            return OptionalLong.of(sentWallMillis);
+        }
+        return timed ? OptionalLong.of(timedWallMillis) : OptionalLong.empty();
+    }
+
+    /** Whether it has been heard, or has had time to be. */
+    boolean hasHadItsSay(long nowMillis) {
+        return gateway == null || heardMillis != NEVER || isSilent(nowMillis, SILENCE_MILLIS);
     }
 
     /** How much longer than usual a report that has been heard was on its way. */
@@ -273,14 +287,23 @@ final class GatewayLink {
     }
 
     long lastNonce() {
+        return lastNonce(nonces);
+    }
+
+    static long lastNonce(AtomicLong nonces) {
         return nonces.get() * MARKS + MARKS - 1;
     }
 
     /** Asks for the status, unless that was done a moment ago. */
     void ask(long nowMillis) {
         if (nowMillis - askedMillis >= ASK_PERIOD_MILLIS) {
-            send(Request.newBuilder(), nowMillis);
+            askNow(nowMillis);
         }
+    }
+
+    /** Asks for the status in any case. */
+    void askNow(long nowMillis) {
+        send(Request.newBuilder(), nowMillis);
     }
 
     /** Those who share a busy gateway need its count at once. From a quiet one, that can come with the outcome. */
@@ -304,6 +327,10 @@ final class GatewayLink {
         }
         sentNonce = nonces.incrementAndGet() * MARKS + mark;
         sentWallMillis = clock.wallMillis();
+        if (timedNonce == 0) {
+            timedNonce = sentNonce;
+            timedWallMillis = sentWallMillis;
+        }
         request.setWallMs(clock.givesAges() && clock.error().getGuessedAheadMs() == 0 ? sentWallMillis : 0);
         port.send(
                 gateway.address(),

@@ -1,11 +1,16 @@
 package org.harbinger.index.probe;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.harbinger.api.Gateway;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.SharedGateways;
 import org.harbinger.index.metadata.Topology;
@@ -21,6 +26,9 @@ final class GatewayLinks {
     /** A sensor that reports to a sleeping gateway gives its arm up, once its repeats have gone unheard for about this long. */
     private static final long LEAST_SLEEP_MILLIS = 30_000;
 
+    /** How many gateways that the shard has no other use for may be asked for the time. */
+    private static final int MOST_BYSTANDERS = 3;
+
     private final long sender;
     private final GatewayPort port;
     private final Supplier<Topology> topology;
@@ -31,7 +39,11 @@ final class GatewayLinks {
     /** By the table's number for each gateway, since the planner asks about thousands of sensors at a time. */
     private final List<@Nullable GatewayLink> byNumber = new ArrayList<>();
 
+    /** Those that are only asked for the time. */
+    private final Set<String> bystanders = new HashSet<>();
+
     private long metadataVersion = -1;
+    private long bystandersVersion = -1;
 
     GatewayLinks(long sender, GatewayPort port, ReportInbox inbox, Supplier<Topology> topology, ServerClock clock) {
         this.clock = clock;
@@ -52,9 +64,15 @@ final class GatewayLinks {
     /** Keeps in touch with every gateway of the shard, and gives those whose boot or condition the log has wrong. */
     List<GatewayNews> survey(ShardState state, long nowMillis, long wallMillis) {
         List<GatewayNews> news = new ArrayList<>();
-        state.contents().table().gatewayIds().forEach(id -> to(id, nowMillis));
+        for (String id : state.contents().table().gatewayIds()) {
+            to(id, nowMillis);
+            bystanders.remove(id);
+        }
         for (GatewayLink link : byId.values()) {
             link.keepInTouch(nowMillis);
+            if (bystanders.contains(link.id())) {
+                continue;
+            }
             GatewayNews known = state.gateway(link.id());
             Condition condition = link.condition(nowMillis);
             long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
@@ -86,8 +104,33 @@ final class GatewayLinks {
     void watch(Watch watch, long nowMillis) {
         Topology metadata = topology.get();
         byId.values().stream()
-                .filter(link -> !SharedGateways.includes(link.id(), metadata))
+                .filter(link -> !bystanders.contains(link.id()) && !SharedGateways.includes(link.id(), metadata))
                 .forEach(link -> link.watch(watch, nowMillis));
+    }
+
+    /** Every later request has a higher nonce. */
+    long lastNonce() {
+        return GatewayLink.lastNonce(nonces);
+    }
+
+    void askAll(long nowMillis) {
+        byId.values().forEach(link -> link.askNow(nowMillis));
+    }
+
+    /** Keeps in touch with a few more gateways from now on, and says whether all have had their say. Each leader picks its own. */
+    boolean consultBystanders(long nowMillis) {
+        if (bystandersVersion != metadataVersion) {
+            bystandersVersion = metadataVersion;
+            List<String> chosen = topology.get().gateways().stream()
+                    .filter(gateway -> gateway.relays() && !gateway.paused() && !byId.containsKey(gateway.id()))
+                    .map(Gateway::id)
+                    .sorted(Comparator.comparingLong(id -> HashCommon.mix(sender + id.hashCode())))
+                    .limit(MOST_BYSTANDERS - bystanders.size())
+                    .toList();
+            bystanders.addAll(chosen);
+            chosen.forEach(id -> to(id, nowMillis).askNow(nowMillis));
+        }
+        return byId.values().stream().allMatch(link -> link.hasHadItsSay(nowMillis));
     }
 
     GatewayLink to(String gateway, long nowMillis) {

@@ -42,9 +42,6 @@ public final class Accounts {
         }
         if (state.saferRules) {
             time.setWallMs(entry.getAtMs());
-            if (entry.hasGatewayClock()) {
-                time.setGatewayClock(entry.getGatewayClock());
-            }
             if (entry.hasClockError()) {
                 time.setClockError(entry.getClockError());
             } else {
@@ -62,6 +59,9 @@ public final class Accounts {
         }
         if (state.saferRules && entry.getGainedMs() > 0) {
             Misdating.allowForGain(state, entry.getGainedMs());
+        }
+        if (state.saferRules && entry.getGatewayClocksCount() > 0) {
+            Misdating.keepWitnesses(state, entry.getGatewayClocksList());
         }
         if (entry.getOutdatesAfterMs() != 0) {
             FutureModels.outdate(state, entry.getOutdatesAfterMs());

@@ -1,11 +1,15 @@
 package org.harbinger.index.shard;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.ClockSteps;
+import org.harbinger.index.shard.wire.GatewayClock;
 
 /**
  * Gets rid of dates that a wrong clock gave. An observation that is dated in the future would pass for new when that time came, and the
@@ -15,6 +19,9 @@ import org.harbinger.index.shard.wire.ClockSteps;
  * its last reading is dated by its history, and stays as it is.
  */
 public final class Misdating {
+    /** A shard keeps the clocks of this many gateways. */
+    public static final int MOST_WITNESSES = 16;
+
     /** A sensor that arrives later than this after a step was not on its way then. */
     private static final long LONGEST_MOVE_MILLIS = 900_000;
 
@@ -81,11 +88,25 @@ public final class Misdating {
                 .forEach(slot -> undate(state, slot, sparesPushes));
     }
 
+    /** Stores gateways' clocks, by which a later leader can find a step. */
+    static void keepWitnesses(ShardState state, List<GatewayClock> readings) {
+        SequencedMap<String, GatewayClock> all = new LinkedHashMap<>();
+        state.time.getGatewayClocksList().forEach(reading -> all.putLast(reading.getGateway(), reading));
+        readings.forEach(reading -> all.putLast(reading.getGateway(), reading));
+        while (all.size() > MOST_WITNESSES) {
+            all.pollFirstEntry();
+        }
+        state.time = state.time.toBuilder()
+                .clearGatewayClocks()
+                .addAllGatewayClocks(all.values())
+                .build();
+    }
+
     /** No gateway's clock must show this step again. */
     private static void note(ShardState state, ClockSteps.Builder steps) {
         state.time = state.time.toBuilder()
                 .setSteps(steps.setAtMs(state.time.getWallMs()))
-                .clearGatewayClock()
+                .clearGatewayClocks()
                 .build();
     }
 

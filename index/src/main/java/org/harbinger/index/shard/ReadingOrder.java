@@ -5,6 +5,7 @@ import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.wire.ClockError;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +86,8 @@ final class ReadingOrder {
             return Order.LATER;
         }
         if (precedes(known.when(), seen.when())) {
-            boolean doubted = !known.says(seen.value()) && mayPrecedeLastPush(state, slot, seen, known);
+            boolean doubted = !known.says(seen.value())
+                    && (mayPrecedeLastPush(state, slot, seen, known) || mayPrecedeByGateways(state, seen, known));
             return doubted ? Order.DISPUTED : Order.LATER;
         }
         if (precedes(seen.when(), known.when())) {
@@ -108,9 +110,8 @@ final class ReadingOrder {
 
     /** An answer is dated by its leader, whose clock may be ahead. So a push that seems just earlier may have followed it. */
     private static boolean skewMayHideLaterPush(ShardState state, Observation seen, NewestObservation known) {
-        long guessedMillis = state.time.getClockError().getGuessedAheadMs();
         boolean answered = known.source() == Source.MEASURED_ON_REQUEST || known.source() == Source.STORED;
-        long aheadMillis = guessedMillis + (answered ? MOST_CLOCK_ERROR_MILLIS : 0);
+        long aheadMillis = mayBeAheadMillis(state) + (answered ? MOST_CLOCK_ERROR_MILLIS : 0);
         return seen.source() == Source.PUSHED
                 && !known.source().isHistory()
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
@@ -118,12 +119,34 @@ final class ReadingOrder {
 
     /** The same, where the push came first and the answer or report seems to follow it. */
     private static boolean mayPrecedeLastPush(ShardState state, int slot, Observation seen, NewestObservation known) {
-        long aheadMillis = state.time.getClockError().getGuessedAheadMs();
+        long aheadMillis = mayBeAheadMillis(state);
         return aheadMillis > 0
                 && seen.source().hasNumber()
                 && (known.source() == Source.PUSHED || known.source() == Source.MIXED)
                 && seen.when().isDated()
                 && state.uplinks.lastMillis(slot) > seen.when().earliestMillis() - aheadMillis;
+    }
+
+    /** How far the leader's time may be ahead of the true one, beyond what the intervals that it gives allow for. */
+    private static long mayBeAheadMillis(ShardState state) {
+        ClockError error = state.time.getClockError();
+        long byGatewaysMillis = -error.getGatewaysAheadMs();
+        return Math.max(error.getGuessedAheadMs(), byGatewaysMillis > EvidenceAge.SKEW_MILLIS ? byGatewaysMillis : 0);
+    }
+
+    /**
+     * Whether a push is earlier than a read or report by the gateways' time, which is far ahead of the cluster's. That counts only once
+     * the read's time by their clocks is near, or each push by the cluster's own time would be disputed meanwhile.
+     */
+    private static boolean mayPrecedeByGateways(ShardState state, Observation seen, NewestObservation known) {
+        long leadMillis = state.time.getClockError().getGatewaysAheadMs();
+        long latestMillis = known.when().latestMillis() + leadMillis;
+        return leadMillis > EvidenceAge.SKEW_MILLIS
+                && seen.source() == Source.PUSHED
+                && (known.source().hasNumber() || known.source() == Source.MIXED)
+                && known.when().isDated()
+                && latestMillis <= seen.heardMillis() + EvidenceAge.SKEW_MILLIS
+                && seen.when().earliestMillis() < latestMillis;
     }
 
     /** A journey takes some time, so intervals that only touch are in order. Two exact times that are equal are not. */

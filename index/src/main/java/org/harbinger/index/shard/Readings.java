@@ -8,6 +8,7 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
 import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.plan.Planner;
+import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
@@ -37,6 +38,9 @@ public final class Readings {
 
     /** A gateway gives a greater age to an "out of service" that it cannot date, and which may be of this moment. */
     private static final long OLDEST_DATED_MILLIS = 365 * 86_400_000L;
+
+    /** The gateways' lead is measured on other journeys than a read's, and is the least that those allow. */
+    private static final long JITTER_MILLIS = 50;
 
     private Readings() {}
 
@@ -208,7 +212,7 @@ public final class Readings {
         return observation(
                 measured ? Source.MEASURED_ON_REQUEST : Source.STORED,
                 close,
-                byLeadersClock(state, dateMillis, heardMillis - leastAgeMillis),
+                byAnyClock(state, dateMillis, heardMillis - leastAgeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
@@ -220,15 +224,23 @@ public final class Readings {
         return observation(
                 source,
                 report,
-                byLeadersClock(state, dateMillis, madeMillis),
+                byAnyClock(state, dateMillis, madeMillis),
                 dateMillis,
                 latestKnownMillis(state, slot, heardMillis));
     }
 
-    /** Either the leader or the other servers may have the time that pushes are dated by, so the interval covers both. */
-    private static TimeInterval byLeadersClock(ShardState state, long earliestMillis, long latestMillis) {
+    /**
+     * The leader, the other servers or the gateways may have the time that pushes are dated by, so the interval covers all. A greater
+     * difference than a push's time may be off is left to {@link ReadingOrder}.
+     */
+    private static TimeInterval byAnyClock(ShardState state, long earliestMillis, long latestMillis) {
         ClockError error = state.time.getClockError();
-        return new TimeInterval(earliestMillis - error.getAheadMs(), latestMillis + error.getBehindMs());
+        long leadMillis =
+                Math.abs(error.getGatewaysAheadMs()) <= EvidenceAge.SKEW_MILLIS ? error.getGatewaysAheadMs() : 0;
+        long slackMillis = Long.signum(leadMillis) * JITTER_MILLIS;
+        return new TimeInterval(
+                earliestMillis - Math.max(error.getAheadMs(), -leadMillis - slackMillis),
+                latestMillis + Math.max(error.getBehindMs(), leadMillis + slackMillis));
     }
 
     /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */

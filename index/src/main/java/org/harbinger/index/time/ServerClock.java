@@ -149,6 +149,16 @@ public final class ServerClock implements Clock {
         return disputed || !(compared || firstAnswerAgreed);
     }
 
+    /** Whether a majority of several servers keeps its time. */
+    public boolean isUpheld() {
+        return judged.time.confirmed();
+    }
+
+    /** Whether its time rests on wall clocks that have been through a reboot, and no majority of several servers keeps it. */
+    public boolean isUnproven() {
+        return !isUpheld() && !carried.isUnbroken();
+    }
+
     /** The last one that this process has seen. */
     public @Nullable StepBack stepBack() {
         return stepBack;

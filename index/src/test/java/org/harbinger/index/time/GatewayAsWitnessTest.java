@@ -9,6 +9,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,19 +34,16 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldKeepAReadOnAServerThatIsALittleBehind() {
         shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 900);
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldKeepAReadOnAServerThatIsBehind() {
         shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(1, 1_900);
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldKeepAReadOnThreeThatAreBehind() {
         shouldLetNoEarlierPushReplaceAReadUnderClocksThatAreBehind(3, 1_900);
     }
@@ -78,13 +76,11 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldDoubtARacedReadOnAServerThatIsAhead() {
         shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(1, 1_900);
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldDoubtARacedReadOnThreeThatAreAhead() {
         shouldNotVerifyAgainstAPushFromDuringTheReadUnderClocksThatAreAhead(3, 1_900);
     }
@@ -99,13 +95,11 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldHeedAPushAfterAReadThatIsDatedSecondsAhead() {
         shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(4_000);
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldHeedAPushAfterAReadThatIsDatedMinutesAhead() {
         shouldNotMatchAgainstAPushFromAfterTheReadUnderAClockThatIsAhead(120_000);
     }
@@ -127,13 +121,11 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldKeepAReadThroughAStepForwardIfItsGatewayIsDead() {
         shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(false);
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldKeepAReadThroughAStepForwardIfItsGatewayRebooted() {
         shouldKeepAReadThroughAStepForwardThoughItsGatewayStoppedToo(true);
     }
@@ -166,19 +158,16 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
     void shouldLearnOfASmallStepFromAnotherGateway() {
         shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 4, false, true);
     }
 
     @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
     void shouldLearnOfAGreatStepFromAnotherGateway() {
         shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(1, 60, false, false);
     }
 
     @Test
-    @ExpectedToFail(value = "only the gateway of the last read is a witness", withExceptions = AssertionError.class)
     void shouldLearnOfThreeServersStepFromAnotherGateway() {
         shouldLearnOfAStepBackFromAnyGatewayThatStayedUp(3, 60, false, false);
     }
@@ -199,7 +188,6 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no report has its gateway's wall clock", withExceptions = AssertionError.class)
     void shouldLearnOfALoneServersStepFromAWallClock() {
         shouldLearnOfAStepBackFromTheWallClockOfAGatewayThatRebootedToo(1, 60, 0, false);
     }
@@ -219,9 +207,111 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a gateway is a witness only after a start", withExceptions = AssertionError.class)
     void shouldGiveNoAgeIfHalfOfASuspendWasHidden() {
         shouldLearnThatAStepBackHidPartOfASuspend(60);
+    }
+
+    /** A delayed push is surely earlier than the read, and a prompt one surely later. */
+    @ParameterizedTest
+    @CsvSource({
+        "3, -3600000, true",
+        "3, -4000, true",
+        "3, 4000, true",
+        "3, 8000, true",
+        "3, -3600000, false",
+        "3, 4000, false",
+        "1, -3600000, true",
+        "1, 4000, true"
+    })
+    void shouldLetNoSingleGatewayCastDoubt(int servers, int aheadMillis, boolean anotherAnswers) {
+        start(servers, 0);
+        rebootGateway("north", aheadMillis);
+        if (!anotherAnswers) {
+            cluster.gateway("south").crash();
+        }
+        cluster.runSeconds(15);
+        long beforeMillis = cluster.sim.nowMillis();
+        read();
+
+        push(DOCK, 0, beforeMillis - 3_000);
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.VERIFIED_MATCH);
+
+        cluster.runSeconds(aheadMillis > 5_000 ? 5 : 1);
+        push(DOCK, 20, cluster.sim.nowMillis());
+        assertThat(value()).isEqualTo(20);
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 60", "1, -60", "3, 60", "3, -60"})
+    void shouldKeepDatesThroughARebootDuringWhichOneGatewaysWallClockSteps(int servers, int seconds) {
+        startWithAReadAndAPush(servers);
+        cluster.startGateway("north");
+        cluster.runSeconds(70);
+        cluster.gateway("south").clock().jump(Duration.ofSeconds(seconds));
+
+        reboot(60, 0);
+
+        assertThat(List.of(hasAge(DOCK), hasAge(UNREAD))).containsOnly(true);
+    }
+
+    /** Requests and reports wait in sockets meanwhile. Every clock is true. */
+    @ParameterizedTest
+    @CsvSource({"gateways, false", "gateways, true", "server, false", "server, true"})
+    void shouldTakeNoDelayForAnError(String held, boolean suspended) {
+        startWithAReadAndAPush(1);
+        cluster.startGateway("north");
+        List<Machine> machines = held.equals("server")
+                ? List.of(cluster.machine("s0"))
+                : List.of(cluster.gateway("north"), cluster.gateway("south"));
+        for (int seconds : List.of(3, 12, 40)) {
+            cluster.runSeconds(11);
+            machines.forEach(suspended ? Machine::suspend : Machine::pause);
+            cluster.runSeconds(seconds);
+            machines.forEach(Machine::resume);
+        }
+        cluster.runSeconds(6);
+        assertThat(List.of(hasAge(DOCK), hasAge(UNREAD))).containsOnly(true);
+
+        read();
+        cluster.sim.runFor(Duration.ofMillis(20));
+        push(DOCK, 20, cluster.sim.nowMillis());
+
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "60, true", "0, false", "60, false"})
+    void shouldGiveNoAgeByAGuessThatGatewaysContradict(int backSeconds, boolean gatewayStaysUp) {
+        startWithAReadAndAPush(3);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        if (!gatewayStaysUp) {
+            rebootGateway("south", 0);
+        }
+
+        guessTime(backSeconds);
+
+        assertThat(hasAge(DOCK)).isEqualTo(backSeconds == 0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the servers see what a shorter power cut shows", withExceptions = AssertionError.class)
+    void shouldGiveNoAgeByAGuessThatIsBehindWhileNoGatewayAnswers() {
+        startWithAReadAndAPush(3);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        cluster.gateway("south").losePower();
+
+        guessTime(60);
+
+        assertThat(hasAge(DOCK)).isFalse();
+    }
+
+    /** The servers return from a power cut with three times, so none has a majority, and go by the latest. */
+    private void guessTime(int backSeconds) {
+        cluster.machine("s1").clock().jump(Duration.ofSeconds(-30));
+        cluster.machine("s2").clock().jump(Duration.ofSeconds(-45));
+        boot(List.of("s0", "s1", "s2"), 120, -1_000L * backSeconds);
+        cluster.runSeconds(65);
     }
 
     private void assertReadOutlastsEarlierPush() {
