@@ -3,6 +3,7 @@ package org.harbinger.gateway;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
@@ -17,9 +18,9 @@ final class HeaderAge {
     /** The warnings from 100 to 199 are about freshness (RFC 7234, 5.5). */
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
 
-    /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. */
+    /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. Names are in lower case, with hyphens. */
     private static final Pattern CACHE_REPORT = Pattern.compile(
-            "(?i)(?!(.*-)?(no|not|skip|bypass|disable)-cached?$)(.*-)?cached?(-(status|state|result|hit|remote|lookup))?");
+            "(?!(.*-)?(no|not|un|skip|bypass|disable)-?cached?$).*cached?(-?(status|state|result|hit|remote|lookup))?");
 
     /** Says that the device was asked, or that nothing is cached. */
     private static final String MISS_WORD =
@@ -37,9 +38,7 @@ final class HeaderAge {
 
     /** A cache that has forwarded a request may still answer from its store, or a parent's, or with the answer to an earlier request. */
     private static final Pattern REUSED = Pattern.compile(
-            "(?i)[\\s:](tcp_\\w*)?(hit|stale)(\\s|,|$)|;\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
-
-    private static final Pattern CACHE_HITS = Pattern.compile("(?i)(.*-)?cache-hits");
+            "(?i)(?<![\\w.=-])(tcp_\\w*)?(hit|stale)(?![\\w.=-])|;\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
 
     private HeaderAge() {}
 
@@ -82,13 +81,14 @@ final class HeaderAge {
     }
 
     private static boolean showsHit(Map.Entry<String, String> header) {
-        if (CACHE_REPORT.matcher(header.getKey()).matches()) {
+        String name = header.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
+        if (CACHE_REPORT.matcher(name).matches()) {
             return REUSED.matcher(header.getValue()).find()
                     || !Stream.of(header.getValue().split(",", -1))
                             .map(String::strip)
                             .allMatch(MISS.asMatchPredicate().or(WORDY_MISS.asMatchPredicate()));
         }
-        return CACHE_HITS.matcher(header.getKey()).matches()
-                && header.getValue().matches(".*[1-9].*");
+        return (name.matches(".*cache-?hits") && header.getValue().matches(".*[1-9].*"))
+                || (name.matches(".*cache-?info") && header.getValue().matches("(?i)cached\\b.*"));
     }
 }
