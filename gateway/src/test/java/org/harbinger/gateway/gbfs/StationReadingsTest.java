@@ -76,7 +76,7 @@ class StationReadingsTest {
                         PushedReading.of("3", 5, 1000 * (NOW - 86_400))
                                 .asOf(1000 * NOW)
                                 .reopening());
-        assertThat(read(NOW - 20, open(1, 5, NOW - 60)))
+        assertThat(statements(NOW - 20, open(1, 5, NOW - 60)))
                 .as("an older copy from a cache")
                 .isEmpty();
     }
@@ -110,9 +110,9 @@ class StationReadingsTest {
     void anOlderReportInANewerCopyReplacesNothing() throws FeedException {
         read(NOW - 10, open(1, 0, NOW - 10));
 
-        assertThat(read(NOW - 5, open(1, 12, NOW - 280))).isEmpty();
+        assertThat(statements(NOW - 5, open(1, 12, NOW - 280))).isEmpty();
         read(NOW - 3, closed(1));
-        assertThat(read(NOW, open(1, 12, NOW - 280))).isEmpty();
+        assertThat(statements(NOW, open(1, 12, NOW - 280))).isEmpty();
     }
 
     @Test
@@ -140,7 +140,8 @@ class StationReadingsTest {
         read(NOW, open(1, 9, NOW + 7200));
         nowSeconds += 7200;
 
-        assertThat(read(nowSeconds, open(1, 9, NOW + 7200))).isEmpty();
+        assertThat(statements(nowSeconds, open(1, 9, NOW + 7200)))
+                .containsExactly(PushedReading.reopened("1", 1000 * nowSeconds));
     }
 
     @Test
