@@ -17,4 +17,9 @@ of the heap and of the descriptors, and the listener gets only 16 connections ah
 | Send most of a hello of 32 kB | 153 MB of heap | 30 MB |
 | 900 stay silent beside 900 HTTP clients, with `ulimit -n 1024` | No descriptor was left, and writes got no reply in 3 s | 808 in use, and writes succeed |
 
-**Cost.** With 512 MB only 819 handshakes are under way at once, and others must dial again. A flood still delays a server on the flooder's own host, and one from as many hosts as there are places keeps others out.
+**Cost.** With 512 MB only 819 handshakes are under way at once, and others must dial again. A flood still delays a server on the flooder's own host.
+
+**Strangers on many hosts.** With one stranger in each place, no host had two, so every newcomer was closed. A host that has shown a certificate, on a connection that either side dialled, now takes the place of the oldest that has not. The latest 16,384 such hosts are kept in memory.
+`StrangersTest` has this. It was not run with real sockets, and its cost is that memory.
+
+A host that has never shown one is still kept out. Before its handshake it looks like the strangers, and if each newcomer displaced the oldest, a fast flood would let no handshake finish. `StrangersTest.aNewServerGetsAPlace` is expected to fail.

@@ -130,7 +130,10 @@ final class TlsEndpoint implements Endpoint {
         Object origin = channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getAddress() : channel;
         accepted.add(connection);
         int rank = strangers.add(origin, connection);
-        connection.established().thenRun(() -> strangers.remove(origin, connection));
+        connection.established().thenRun(() -> {
+            strangers.remove(origin, connection);
+            strangers.know(origin);
+        });
         connection.ended().whenComplete((_, failure) -> {
             accepted.remove(connection);
             strangers.remove(origin, connection);
@@ -140,7 +143,7 @@ final class TlsEndpoint implements Endpoint {
         if (closed) {
             connection.close();
         } else if (accepted.size() > maxConnections || strangers.size() > mostStrangers(host.heapBytes())) {
-            Objects.requireNonNullElse(strangers.takeLeastLikely(), connection).close();
+            Objects.requireNonNullElse(strangers.takeLeastLikely(origin), connection).close();
         }
     }
 
@@ -192,6 +195,8 @@ final class TlsEndpoint implements Endpoint {
                 .thenAccept(remote -> bootstrap.connect(remote).addListener(attempt -> {
                     if (!attempt.isSuccess()) {
                         connection.fail(attempt.cause());
+                    } else {
+                        connection.established().thenRun(() -> strangers.know(remote.getAddress()));
                     }
                 }))
                 .exceptionally(failure -> {

@@ -239,9 +239,9 @@ class NetworkTest {
         strangers.add("server", "slow");
         List.of("a", "b", "c").forEach(connection -> strangers.add("flood", connection));
 
-        assertThat(List.of(strangers.takeLeastLikely(), strangers.takeLeastLikely()))
+        assertThat(List.of(strangers.takeLeastLikely("flood"), strangers.takeLeastLikely("flood")))
                 .containsExactly("a", "b");
-        assertThat(strangers.takeLeastLikely()).isNull();
+        assertThat(strangers.takeLeastLikely("flood")).isNull();
     }
 
     @Test
