@@ -500,6 +500,11 @@ public final class FairQueue {
             held.force(bytes < LEAST_COUNTED_BYTES ? 0 : -bytes);
         }
 
+        /** As much of this as it can be asked to hold, and still have three quarters left of what it could hold if it were alone. */
+        public long affordable(long bytes) {
+            return Math.max(0, Math.min(bytes, held.mostBytes() / 4 - held.bytes()));
+        }
+
         /** The most that it could hold if it were alone. */
         public long mostBytes() {
             return held.mostBytes();

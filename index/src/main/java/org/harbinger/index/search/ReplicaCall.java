@@ -90,8 +90,9 @@ abstract class ReplicaCall<T> extends Call<T, PeerLinks.PeerLink> {
 
     @Override
     protected final Runnable transmit(Attempt attempt) {
-        CompletableFuture<ByteString> call =
-                rpc.call(attempt.link().server(), service.number(), message(attempt), timeout);
+        ByteString message = message(attempt);
+        CompletableFuture<ByteString> call = MessageCharges.sending(
+                message, job, () -> rpc.call(attempt.link().server(), service.number(), message, timeout));
         Futures.continueOn(job.loop(), call.thenApply(this::keep), result, (reply, failure) -> {
             if (failure == null) {
                 attempt.link().heard();
