@@ -22,6 +22,16 @@ Each is one run on a busy machine. Two seconds after each flood, the server answ
 
 **Left.** The script still fails, by its requests with no reply. Its two cores dial faster than the server's one can accept, so the kernel's queue overflows, and drops attempts to connect whoever makes them.
 The kernel's counters show it. In one run the flood made 100,000 to 125,000 attempts a second. The server accepted 22,000 to 29,000 of the silent ones, and 9,000 to 20,000 of those with a search. The queue stood at its 4,096 throughout, and `ListenOverflows` counted all the rest.
-So the server would have to spend under 8 µs on a connection, where it spends 35 or more. Sorting bare descriptors before they become Netty channels might do that, and has not been tried.
+So the server would have to spend under 8 µs on a connection, where it spends 35 or more.
 A client then repeats its attempt after growing pauses. The server cannot tell whose an attempt is before it has accepted it.
 Closing the busiest host's newcomers unread would raise the rate at which this begins. But behind a proxy that host is everybody's, so it would bring this bug back. It was not built.
+
+**Two more attempts failed.** Each is one run, on a very busy machine.
+
+| Attempt | Result |
+|---|---|
+| The least that sorting bare descriptors could cost: a loop in C that only accepts, reads once and closes | 13 µs a connection. It took 80% of the core and served nobody. The queue still overflowed, 11,000 times a second in the silent flood and 900 in the other. |
+| `TCP_DEFER_ACCEPT` in the real server, so that the kernel holds silent connections | In the silent flood 51 requests were answered within 2.4 s, against 20 within 7.1 s without it. In the flood with searches, 3 of 10 had no reply, against 1 of 13. The script still failed, so it was not kept. |
+
+**Why no change to the server can make it pass.** Until it is accepted, an attempt shows only its address, which here is the same for the flood and the operator. So the kernel drops them alike once they come faster than the server accepts, and a flood with more cores can always do that.
+Where the flood has other addresses, a filter in the kernel could drop just those. That is a firewall's job, and was not tried in the server.

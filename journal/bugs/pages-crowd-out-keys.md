@@ -13,7 +13,7 @@ a key have a quarter of the slots.
 **Test.** `PagesTest` and `MetricsTest`. In the script, the keyed app's median is 6 ms beside the flood and 5 ms alone.
 
 **Attempts to break it.** An independent check flooded with unfinished heads, and `/metrics` got 429; see [that
-bug](unfinished-requests-fill-heap.md). Strangers' whole requests can still take the room of pages and `/metrics`, which have no caller.
+bug](unfinished-requests-fill-heap.md). Strangers' whole requests can still take the room of pages and `/metrics`, which have no caller. A scraper sends the same bytes as a stranger who asks for `/metrics`, so no room can be kept for it. P68 promises it none. `HandlerSlotsTest.strangersLeaveRoomForMetrics` is expected to fail.
 
 **Cost.** An app that overloads its line of small searches has its other reads refused too. On HTTP/2, a piece that had to wait for the socket is
 written when there is room, and not in a turn.

@@ -13,4 +13,7 @@ recovery also reads fences as evidence. So ever new ids still grow the heap, slo
 **Test.** `HeapGuardTest.shouldCountWhatRemovedSensorsLeaveBehind`. An independent check ran the first case again: after 360,000 ids the server had 60 MB live,
 and before 400,000 it refused new sensors and stayed up.
 
+**Open.** `HeapGuardTest.shouldTakeNewSensorsHoweverManyHaveComeAndGone` is expected to fail. So is `GatewayLimitTest.deletedGatewaysLeaveTheMetadata`: the metadata keeps a tombstone for each deleted gateway, which the limit of 20,000 does not count.
+Servers learn of a deletion from that tombstone, however long they were away. Dropping it needs a horizon, and a whole copy for any server behind that. Neither fix has been attempted.
+
 **Cost.** A snapshot's fences follow its sensors as rows, where they were in its header. Both are read.

@@ -9,6 +9,7 @@ import java.util.List;
 import org.harbinger.index.metadata.Server;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -102,6 +103,17 @@ class OriginsTest {
                 new DefaultHttpHeaders().add("Host", "balancer.example").add("User-Agent", "curl/8.14");
 
         assertThat(Origins.NONE.admit(headers, CLUSTER)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("it can have the headers of a program that calls through a balancer: journal/bugs/origin-rule.md")
+    void aPageUnderAReboundNameCannotPoseAsAProgram() {
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add("Host", "ads.example")
+                .add("User-Agent", "curl/8.14")
+                .add("Accept-Language", "en");
+
+        assertThat(Origins.NONE.admit(headers, CLUSTER)).isFalse();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Futures;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever grows a server is refused before it fills the heap, however quickly it comes. */
 class HeapGuardTest {
@@ -72,19 +73,22 @@ class HeapGuardTest {
 
     @Test
     void shouldCountWhatRemovedSensorsLeaveBehind() {
-        int batches = untilRefused(1_000, batch -> {
-            IntFunction<String> id = n -> (n + "-").repeat(64).substring(0, 128);
-            return putAll(batch, n -> TestCluster.sensor(id.apply(n), random))
-                    .thenCompose(_ -> CompletableFuture.allOf(IntStream.range(batch * BATCH, (batch + 1) * BATCH)
-                            .mapToObj(n -> cluster.registry().delete(id.apply(n)))
-                            .toArray(CompletableFuture[]::new)))
-                    .thenCompose(_ -> seconds(2));
-        });
+        int batches = untilRefused(1_000, this::comeAndGo);
 
         assertThat(128L * batches * BATCH)
                 .as("the ids of the fences and tombstones")
                 .isLessThan(ROOM_BYTES / (COPIES + 1));
         assertThat(cluster.listAll()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("fences and tombstones stay for ever: journal/bugs/removed-sensors-heap.md")
+    void shouldTakeNewSensorsHoweverManyHaveComeAndGone() {
+        for (int batch = 0; batch < 1_000; batch++) {
+            String outcome = cluster.await(comeAndGo(batch).handle((_, failure) -> String.valueOf(failure)));
+            assertThat(outcome).as("batch %d", batch).doesNotContain("heap of s0");
+            cluster.runSeconds(30);
+        }
     }
 
     @Test
@@ -186,6 +190,15 @@ class HeapGuardTest {
                 .putAll(IntStream.range(batch * BATCH, (batch + 1) * BATCH)
                         .mapToObj(sensor)
                         .toList());
+    }
+
+    private CompletableFuture<?> comeAndGo(int batch) {
+        IntFunction<String> id = n -> (n + "-").repeat(64).substring(0, 128);
+        return putAll(batch, n -> TestCluster.sensor(id.apply(n), random))
+                .thenCompose(_ -> CompletableFuture.allOf(IntStream.range(batch * BATCH, (batch + 1) * BATCH)
+                        .mapToObj(n -> cluster.registry().delete(id.apply(n)))
+                        .toArray(CompletableFuture[]::new)))
+                .thenCompose(_ -> seconds(2));
     }
 
     private CompletableFuture<?> seconds(int count) {

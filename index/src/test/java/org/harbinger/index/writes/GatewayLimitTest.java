@@ -8,10 +8,24 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayLimitTest {
+    @Test
+    @ExpectedToFail("the metadata keeps a tombstone for each: journal/bugs/removed-sensors-heap.md")
+    void deletedGatewaysLeaveTheMetadata() {
+        TestCluster cluster = new TestCluster(1, 1);
+        cluster.await(cluster.admin().putGateways(List.of(new Gateway("passing", "", 0, false))));
+        cluster.await(cluster.admin().deleteGateway("passing"));
+        cluster.runSeconds(600);
+
+        assertThat(cluster.node().topology().since(0).getEntriesList())
+                .noneMatch(entry -> entry.getGateway().getId().equals("passing"));
+    }
+
     /** With the cluster's own two, three lists of 6,666 reach the limit exactly. */
     @ParameterizedTest
     @CsvSource({"6666, 3", "6667, 2"})

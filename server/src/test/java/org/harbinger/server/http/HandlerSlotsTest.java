@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.metadata.ApiKey;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -25,6 +27,14 @@ class HandlerSlotsTest {
         assertThat(takeAll(ApiKey.OPERATOR, Route.Access.PUSHER)).isEqualTo(256);
         assertThat(takeAll(ApiKey.OPERATOR, Route.Access.OPERATOR)).isEqualTo(256);
         assertThat(takeAll("late", Route.Access.APP)).isEqualTo(leftForEach);
+    }
+
+    @Test
+    @ExpectedToFail("a scraper shows no key, so it is one of the strangers: journal/bugs/pages-crowd-out-keys.md")
+    void strangersLeaveRoomForMetrics() {
+        var _ = takeAll(HttpFront.STRANGER, Route.Access.ANYONE);
+
+        assertThat(slots.tryTake(HttpFront.STRANGER, Route.Access.ANYONE)).isTrue();
     }
 
     private int takeAll(String caller, Route.Access access) {
