@@ -143,7 +143,8 @@ final class TlsEndpoint implements Endpoint {
         if (closed) {
             connection.close();
         } else if (accepted.size() > maxConnections || strangers.size() > mostStrangers(host.heapBytes())) {
-            Objects.requireNonNullElse(strangers.takeLeastLikely(origin), connection).close();
+            Objects.requireNonNullElse(strangers.takeLeastLikely(origin), connection)
+                    .close();
         }
     }
 

@@ -38,7 +38,8 @@ class StrangersTest {
     }
 
     @Test
-    @ExpectedToFail("nothing tells it from a stranger before its handshake: journal/bugs/strangers-fill-the-cluster-port.md")
+    @ExpectedToFail(
+            "nothing tells it from a stranger before its handshake: journal/bugs/strangers-fill-the-cluster-port.md")
     void aNewServerGetsAPlace() {
         assertThat(displacedBy("s3")).isNotNull();
     }

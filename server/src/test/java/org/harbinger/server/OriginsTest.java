@@ -9,9 +9,9 @@ import java.util.List;
 import org.harbinger.index.metadata.Server;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class OriginsTest {

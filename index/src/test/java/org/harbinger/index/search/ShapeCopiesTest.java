@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 class ShapeCopiesTest {
     private static final int CORNERS = 9_999;
     private static final long COPY_BYTES = 16L * CORNERS;
-    private static final Query QUERY = Query.of(KIND, circle(), Range.atLeast(5), Mode.RELIABLE).withWaitMillis(0);
+    private static final Query QUERY =
+            Query.of(KIND, circle(), Range.atLeast(5), Mode.RELIABLE).withWaitMillis(0);
 
     private final TestCluster cluster = TestCluster.withThreeCopies(1, 6);
     private String gatherer;
@@ -43,7 +44,9 @@ class ShapeCopiesTest {
         cluster.register(600);
         cluster.settle();
         gatherer = QueryRelay.holdersOf(QUERY, cluster.node().topology()).getFirst();
-        others = cluster.running().stream().filter(name -> !name.equals(gatherer)).toList();
+        others = cluster.running().stream()
+                .filter(name -> !name.equals(gatherer))
+                .toList();
         copies = cluster.node().topology().shardsOf(KIND).stream()
                 .filter(shard -> !shard.members().contains(gatherer))
                 .count();
@@ -75,7 +78,8 @@ class ShapeCopiesTest {
         ByteString message = ByteString.copyFrom(new byte[(int) COPY_BYTES]);
 
         for (long sent = 0; sent < 2 * job.mostBytes(); sent += COPY_BYTES) {
-            assertThat(MessageCharges.sending(message, job, CompletableFuture::new)).isNotDone();
+            assertThat(MessageCharges.sending(message, job, CompletableFuture::new))
+                    .isNotDone();
         }
 
         assertThat(held(gatherer)).isEqualTo(job.mostBytes() / 4);

@@ -9,9 +9,9 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayLimitTest {
     @Test

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.harbinger.index.metadata.ApiKey;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class HandlerSlotsTest {

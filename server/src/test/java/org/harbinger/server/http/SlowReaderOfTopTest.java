@@ -97,7 +97,7 @@ class SlowReaderOfTopTest implements Clock {
             int row = rows.add("dock-%020d".formatted(n).getBytes(US_ASCII), label, 0.99f);
             rows.setReading(row, 7, 1, 1);
             rows.setTexts(row, new byte[0], Attributes.of(Map.of()));
-            rows.setVerifiedUntilNanos(row, n * 5 * SECOND / 2_000);
+            rows.setVerifiedUntilNanos(row, n * 5L * SECOND / 2_000);
         }
         return new Answer(rows.counts(), 1, rows, true, List.of(), null, 0);
     }
