@@ -2,7 +2,9 @@ package org.harbinger.core.forecast;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * What rows of history show of how they were recorded, as counts that add up over sensors. Samples are taken whatever the value
@@ -34,6 +36,11 @@ record RowEvidence(
     private static final double SURE = 4;
     /** A message that was logged twice comes again within this time, unless the rows show a longer delay. */
     private static final long ECHO_MILLIS = 30_000;
+
+    /** A later echo is known by its exact delay, once it has come this often. */
+    private static final int LEAST_LATE_ECHOES = 5;
+
+    private static final long DELAY_JITTER_MILLIS = 2_000;
 
     /** So many rows of so many. */
     record Share(long some, long all) {
@@ -74,7 +81,7 @@ record RowEvidence(
     }
 
     static RowEvidence of(History history) {
-        List<Step> steps = withoutEchoes(stepsOf(history));
+        List<Step> steps = withoutEchoes(withoutLateEchoes(stepsOf(history)));
         long longerMillis = gapMillis(steps, 0.9);
         Predicate<Step> isEarly = step -> 2 * step.gapMillis < longerMillis;
         List<Step> early = steps.stream().filter(isEarly).toList();
@@ -160,6 +167,52 @@ record RowEvidence(
             }
         }
         return steps;
+    }
+
+    /** Drops the repeats that follow changes by one exact delay, however long, if the changes themselves keep to no period. */
+    private static List<Step> withoutLateEchoes(List<Step> steps) {
+        List<Step> changes = steps.stream().filter(Step::changed).toList();
+        List<Step> firstRepeats = IntStream.range(1, steps.size())
+                .filter(i -> steps.get(i - 1).changed() && !steps.get(i).changed())
+                .mapToObj(steps::get)
+                .toList();
+        long delayMillis = commonestGapMillis(firstRepeats);
+        long echoes = share(firstRepeats, step -> isAt(step.gapMillis, delayMillis)).some;
+        long periodMillis = commonestGapMillis(changes);
+        if (echoes < LEAST_LATE_ECHOES
+                || 10 * share(changes, step -> isAt(step.gapMillis, periodMillis)).some > changes.size()
+                || 4 * share(changes, step -> isAt(step.gapMillis, delayMillis)).some > echoes
+                || 10 * echoes < firstRepeats.size()) {
+            return steps;
+        }
+        TreeSet<Long> dueMillis = new TreeSet<>();
+        changes.forEach(change -> dueMillis.add(change.atMillis + delayMillis));
+        return steps.stream()
+                .filter(step -> step.changed()
+                        || dueMillis
+                                .subSet(step.atMillis - DELAY_JITTER_MILLIS, true, step.atMillis + DELAY_JITTER_MILLIS, true)
+                                .isEmpty())
+                .toList();
+    }
+
+    private static boolean isAt(long gapMillis, long delayMillis) {
+        return Math.abs(gapMillis - delayMillis) <= DELAY_JITTER_MILLIS;
+    }
+
+    /** The middle of the fullest cluster of gaps. */
+    private static long commonestGapMillis(List<Step> steps) {
+        long[] gaps = steps.stream().mapToLong(Step::gapMillis).sorted().toArray();
+        long commonest = 0;
+        for (int from = 0, to = 0, most = 0; to < gaps.length; to++) {
+            while (gaps[to] - gaps[from] > 2 * DELAY_JITTER_MILLIS) {
+                from++;
+            }
+            if (to - from + 1 > most) {
+                most = to - from + 1;
+                commonest = (gaps[from] + gaps[to]) / 2;
+            }
+        }
+        return commonest;
     }
 
     /** Changes that come as soon as an echo go too. Otherwise the samples that were left would look like a log. */

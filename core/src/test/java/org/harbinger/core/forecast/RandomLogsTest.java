@@ -62,6 +62,13 @@ class RandomLogsTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CHANGES", "CHANGES_AND_A_CLOCK"})
+    void soIsOneThatIsSentAgainMuchLater(Recording recording) {
+        assertThat(IntStream.range(0, 20).filter(seed -> misreadResent(seed, recording, 2 * MINUTE, 30 * MINUTE) > 0.1))
+                .isEmpty();
+    }
+
     @Test
     void busySpellsOfUnevenRowsThatShowNothingElseAreAmbiguous() {
         SplittableRandom random = new SplittableRandom(1);
@@ -144,8 +151,12 @@ class RandomLogsTest {
 
     /** The same, for bays that send some or all of their changes again after 35 to 90 s. */
     static double misreadResent(int seed, Recording recording) {
+        return misreadResent(seed, recording, 35_000, 90_000);
+    }
+
+    private static double misreadResent(int seed, Recording recording, long leastDelay, long mostDelay) {
         SplittableRandom random = new SplittableRandom(seed);
-        long delay = random.nextLong(35_000, 90_000);
+        long delay = random.nextLong(leastDelay, mostDelay);
         double share = seed % 2 == 0 ? 1 : random.nextDouble();
         LongSupplier stays = () -> MINUTE + (long) (25 * MINUTE * Math.exp(0.9 * random.nextGaussian()));
         List<History> fleet = new ArrayList<>();
