@@ -22,12 +22,19 @@ record Extent(float south, float north, float west, float east) {
     }
 
     Extent with(float lat, float lon) {
-        return new Extent(Math.min(south, lat), Math.max(north, lat), Math.min(west, lon), Math.max(east, lon));
+        float near = nearest(lon);
+        return new Extent(Math.min(south, lat), Math.max(north, lat), Math.min(west, near), Math.max(east, near));
+    }
+
+    /** A longitude as it is reached from the box by the short way. So a box goes on past the 180th meridian. */
+    private float nearest(float lon) {
+        return isEmpty() ? lon : lon + 360f * Math.round(((west + east) / 2 - lon) / 360);
     }
 
     /** The chance that the move gets as far as a place: 1 in its own town, or if that is unknown, and about a half in the next. */
     float chanceOfReaching(float lat, float lon, float eastShrink) {
-        float beyond = meters(Math.max(south - lat, lat - north), Math.max(west - lon, lon - east), eastShrink);
+        float near = nearest(lon);
+        float beyond = meters(Math.max(south - lat, lat - north), Math.max(west - near, near - east), eastShrink);
         if (isEmpty() || beyond <= TOWN_METERS) {
             return 1;
         }

@@ -11,6 +11,7 @@ import org.harbinger.core.table.SensorTable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two cities have too few gauges between them to be divided by number. */
 @Tag("fast")
@@ -88,6 +89,27 @@ class FarCitiesTest {
         assertThat(stated).isBetween(0.1f, 0.6f);
         forecaster.importShared(forecaster.exportShared());
         assertThat(forecaster.probability(0, Range.atLeast(1.6), END)).isEqualTo(stated);
+    }
+
+    /** The flooded town lies across the meridian, and the unread one 100 km to its west. */
+    @ParameterizedTest
+    @ValueSource(doubles = {7, 180})
+    void onAnyMeridian(double meridian) {
+        int unread = 20;
+        SplittableRandom random = new SplittableRandom(1);
+        SensorTable table = new SensorTable(GAUGES);
+        Forecaster forecaster = new Forecaster(Kind.RIVER_GAUGE, table);
+        for (int slot = 0; slot < GAUGES; slot++) {
+            double lon = Math.IEEEremainder(meridian - (slot < unread ? 0.94 : 0) + random.nextDouble(-0.03, 0.03), 360);
+            table.add(new Sensor("s" + slot, "river-gauge", "g", -17 + random.nextDouble(0.05), lon, "", 0, 30, false), 1);
+            forecaster.add(slot);
+        }
+        table.publish();
+        push(forecaster, GAUGES, GAUGES - unread, random);
+
+        for (int slot = 0; slot < unread; slot++) {
+            assertThat(forecaster.probability(slot, Range.atLeast(1.6), END)).isBetween(0.1f, 0.6f);
+        }
     }
 
     @ParameterizedTest
