@@ -23,6 +23,9 @@ final class ReadingOrder {
     /** How far a server's clock may be off before the others outvote it. */
     static final long MOST_CLOCK_ERROR_MILLIS = 2_000;
 
+    /** Values that differ by more are two samples, even if one rounds to the other. Some quantities are measured in hundredths. */
+    private static final double MOST_ROUNDED_SHARE = 0.05;
+
     /** How an observation compares with all that its sensor had said. */
     enum Order {
         LATER,
@@ -105,6 +108,7 @@ final class ReadingOrder {
                 : seen.source() == Source.STORED && (known.source() == Source.PUSHED || known.source() == Source.MIXED);
         return mayBeOneSample
                 && !known.disputed()
+                && Math.abs(known.value() - seen.value()) <= MOST_ROUNDED_SHARE * Math.abs(seen.value())
                 && Precision.mayDifferByRounding(known.value(), (float) seen.value());
     }
 
