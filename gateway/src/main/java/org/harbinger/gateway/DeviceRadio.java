@@ -166,7 +166,12 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                     : SAMPLE_DATES_SPREAD_MILLIS;
             long agoMillis =
                     ageMillis == Payload.UNKNOWN_AGE_MILLIS ? cachedMillis : Math.max(0, ageMillis - afterMillis);
-            siblingValues.accept(PushedReading.outOfService(sibling, sentMillis - agoMillis));
+            long faultMillis = sentMillis - agoMillis;
+            siblingValues.accept(PushedReading.outOfService(sibling, faultMillis));
+            if (afterMillis == 1 && faultMillis % 1_000 == 1) {
+                // The cluster takes a whole second for any moment of it, so this disputes a value that the first line precedes.
+                siblingValues.accept(PushedReading.outOfService(sibling, faultMillis - 1));
+            }
         }
     }
 

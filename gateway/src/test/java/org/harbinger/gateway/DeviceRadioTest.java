@@ -182,6 +182,13 @@ class DeviceRadioTest {
         assertThat(heard).containsExactly("/bikes", "/cached", "/hang-up", "/moved");
     }
 
+    /** RFC 9112 lets a bare LF end a header line, but not the size of a chunk. */
+    @Test
+    void chunksWithBareLineFeedsAreNoReadingAndTheCauseIsNamed() throws Exception {
+        assertThat(readHttpBytes("HTTP/1.1 200 OK\nTransfer-Encoding: chunked\n\n1\n7\n0\n\n", false))
+                .isEqualTo(Reply.unusable("the reply is not valid HTTP"));
+    }
+
     @Test
     void anAgeCountsInATrailerToo() throws Exception {
         String chunks = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n7\r\n0\r\n";
