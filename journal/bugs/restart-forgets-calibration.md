@@ -10,5 +10,7 @@
 
 **What is left.** A restart goes back to the calibration of the last snapshot, since the log's tail has the readings but not the searches. A shard that has no snapshot yet starts again.
 To keep it exactly, searches would have to be logged, or the calibration would have to go by thresholds that nobody asked for. We tried neither.
+No exact fix exists without that: two replicas with one log and different searches have different calibrations, and a restart has only the log.
+The manual says that replicas' calibrations differ, and what a restart goes on from, so a client sees no more than it does when it changes servers.
 
 **Test.** `KeptCalibrationTest`, which also shows that the probability changes without the field. Its case of a replica that has only the log is an expected failure.

@@ -18,7 +18,7 @@ One restored from its backup rejected 198 at under 1%, in a complete answer, and
 
 **Checked.** A tester ran the script twice on real servers. Once the restored cluster had all 300 unchecked. In the other run the old cluster had itself missed the storm, so its backup marked nobody, and both rejected 198 true matches; 3 of 18 more kinds missed such a storm too.
 
-**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted for `max_age_s`, as by any shard that cannot read. What a kind has learnt is saved from its first shard alone, so a district that is livelier than that shard must be learnt again.
+**What is left.** A backup of 0.1.0 has no mark, nor has one from just before a storm; both are trusted [until sensors may be read](restored-sensors-never-patrolled.md), as by any shard that cannot read. What a kind has learnt is saved from its first shard alone, so a district that is livelier than that shard must be learnt again.
 
 **Cost.** After a restore of a backup taken in a storm, the sensors of its districts are unchecked until they are read. One more field in a shard's rows.
 

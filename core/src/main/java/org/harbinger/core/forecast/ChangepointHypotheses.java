@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,9 @@ final class ChangepointHypotheses {
     private static final int MOST_YOUNG = 6;
     private static final int MOST_OLD = 2;
     private static final float LEAST_WEIGHT = 1e-6f;
+    /** Too little to show in a forecast, and enough for a few readings to bring a move back. */
+    private static final float RETRACTED_WEIGHT = 1e-4f;
+
     private static final Comparator<ChangepointHypothesis> HEAVIEST_FIRST = (a, b) -> Float.compare(b.weight, a.weight);
     /** The chance, each ten seconds, that turns close together were really one slope. */
     private static final float SMOOTH_CHANCE = 0.1f;
@@ -364,6 +368,42 @@ final class ChangepointHypotheses {
                 && hypothesis.share() > 0.5f
                 && hypothesis.lastMade().size() * move.size() > 0
                 && move.startMillis() - hypothesis.turnMillis() < Profile.HOUR_MILLIS / 4;
+    }
+
+    /** Applies each hypothesis's retraction, if it has one, and returns those. */
+    List<Retraction> retract(Function<ChangepointHypothesis, @Nullable Retraction> judge) {
+        List<Retraction> made = new ArrayList<>();
+        for (ChangepointHypothesis hypothesis : List.copyOf(beam)) {
+            Retraction retraction = hypothesis.weight > 2 * RETRACTED_WEIGHT ? judge.apply(hypothesis) : null;
+            if (retraction != null) {
+                float kept = Math.max(retraction.chance(), RETRACTED_WEIGHT);
+                beam.add(retraction.replacing(hypothesis, hypothesis.weight - kept));
+                hypothesis.weight = kept;
+                made.add(retraction);
+            }
+        }
+        if (!made.isEmpty()) {
+            settle(newestMillis());
+        }
+        return made;
+    }
+
+    /** Whether its own readings have borne out a turn after a moment, and that is still likely. */
+    boolean hasShownTurnSince(long millis) {
+        return beam.stream()
+                .anyMatch(hypothesis -> hypothesis.turnMillis() > millis
+                        && hypothesis.confirmations() >= 1
+                        && hypothesis.weight > 100 * RETRACTED_WEIGHT);
+    }
+
+    /** Drops a neighbour's move that began after a moment, and says whether it had heard of one. */
+    boolean forgetNewsSince(long millis) {
+        if (news == null || news.startMillis() <= millis) {
+            return false;
+        }
+        retract(hypothesis -> hypothesis.turnMillis() > millis ? new Retraction(hypothesis.turnMillis() - 1, 0, 0) : null);
+        news = null;
+        return true;
     }
 
     /** Believes in this hypothesis alone, as of its last turn. */

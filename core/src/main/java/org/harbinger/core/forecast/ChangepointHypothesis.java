@@ -24,6 +24,9 @@ final class ChangepointHypothesis {
     /** How far from where it began a move may end, as a share of it. */
     static final float UNDO_DOUBT = 0.1f;
 
+    /** A turn that goes this many times as far as any move before it does not just undo or repeat one. */
+    private static final float WILD_REACHES = 1.5f;
+
     private static final Move[] NONE = {};
 
     float weight;
@@ -206,6 +209,11 @@ final class ChangepointHypothesis {
         return turns;
     }
 
+    /** The moments at which its moves began, in order. */
+    long[] turns() {
+        return Arrays.stream(moves).mapToLong(Move::startMillis).distinct().toArray();
+    }
+
     /** Whether it has gone further since its last turn than another hypothesis has, and the same way. */
     boolean goesFurtherThan(ChangepointHypothesis other, long nowMillis) {
         return distance(turnMillis() - 1, nowMillis) / other.distance(turnMillis() - 1, nowMillis) > 1;
@@ -361,6 +369,20 @@ final class ChangepointHypothesis {
     /** Whether no reading has borne out its moves, besides the one that suggested them. */
     boolean isUnconfirmed() {
         return !isCalm() && extent.isEmpty() && confirmations < 0.5f && turnsSince(Long.MIN_VALUE) == 1;
+    }
+
+    /** If one reading alone has shown its last turn, which came after a long rest and outdoes all before it: the hypothesis until then. */
+    @Nullable
+    ChangepointHypothesis beforeWildTurn(long nowMillis) {
+        if (confirmations >= 0.5f || turnsSince(Long.MIN_VALUE) < 2) {
+            return null;
+        }
+        long restMillis = turnMillis() - Profile.STEP_MILLIS;
+        ChangepointHypothesis before = steadyFrom(turnMillis(), 0, 0, weight);
+        boolean rested = turnsSince(restMillis) == 1 && !before.slopesAfter(restMillis);
+        return rested && Math.abs(distance(turnMillis() - 1, nowMillis)) > WILD_REACHES * before.largestReach(nowMillis)
+                ? before
+                : null;
     }
 
     void confirm(float followed) {

@@ -63,6 +63,14 @@ final class ModelRows {
         return !into.isEmpty();
     }
 
+    /** As {@link #peekLast}, for the whole track. */
+    Track peek(int slot) {
+        Track track = new Track(kind.family());
+        Packing.of(kind.family())
+                .read(ByteBuffer.wrap(pages[slot / PAGE_SLOTS].bytes).position(startOf(slot)), track);
+        return track;
+    }
+
     /** As {@link #export} for every slot, put off until it is needed. */
     IntFunction<byte[]> capture() {
         byte[][] copies = Arrays.stream(pages).map(page -> page.bytes.clone()).toArray(byte[][]::new);

@@ -7,8 +7,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.core.forecast.Retraction.Witness;
 import org.harbinger.core.table.SensorTable;
 
 /**
@@ -137,6 +139,42 @@ final class Neighbours {
             hedge(presentMillis);
         }
         return district.hypotheses.best();
+    }
+
+    /** Call once a sensor's last reading has been corrected. See {@link Retraction}. */
+    void retract(int slot, double wrong, double right, SensorTable table, ModelRows rows) {
+        District district = districts.of(slot);
+        if (district.outlook.hypotheses().isEmpty()) {
+            return;
+        }
+        IntFunction<Witness> witness = each -> Witness.of(kind, scale, table, rows, each);
+        Witness corrected = witness.apply(slot);
+        List<Witness> all = district.slots.intStream().mapToObj(witness).toList();
+        float error = scale.between(right, wrong);
+        List<Retraction> made = district.hypotheses.retract(moved -> Retraction.of(kind.family(), moved, corrected, error, all));
+        if (made.isEmpty()) {
+            return;
+        }
+        long sinceMillis = made.getFirst().sinceMillis();
+        if (made.getFirst().chance() < 0.25f) {
+            district.observed.forgetSince(sinceMillis);
+        }
+        republish(district);
+        // Districts date one move some minutes apart. What was told of it stands while any of them still shows it.
+        long toldMillis = sinceMillis - Profile.STEP_MILLIS;
+        if (districts.all().stream().noneMatch(other -> other.hypotheses.hasShownTurnSince(toldMillis))) {
+            for (District other : districts.all()) {
+                if (other.hypotheses.forgetNewsSince(toldMillis)) {
+                    republish(other);
+                }
+            }
+        }
+        hedge(district.hypotheses.newestMillis());
+    }
+
+    private void republish(District district) {
+        district.publish(district.terms());
+        changed.add(district);
     }
 
     /** Gives each district the hedge of the move that bears on it most. */

@@ -56,6 +56,12 @@ final class ObservedShifts {
         return !shifts.equals(before);
     }
 
+    /** For readings that have been corrected. */
+    void forgetSince(long millis) {
+        run.removeIf(change -> change.millis > millis);
+        shifts = shifts.stream().filter(shift -> shift.millis <= millis).toList();
+    }
+
     /** A reading from before a change can neither bear it out nor speak against it. */
     private boolean hasSeenChangeAfter(long millis) {
         return Stream.concat(shifts.stream(), run.stream().limit(1)).anyMatch(change -> change.millis > millis);

@@ -30,6 +30,9 @@ record Outlook(
 
     private static final float PATROL_WORTH = 0.03f;
     private static final int PATROL_ONE_IN = 32;
+    /** How many sensors of a usual district are on patrol at a time. */
+    private static final int USUAL_PATROL = 6;
+
     private static final int AGES = 8;
     private static final long RECENT_MILLIS = 300_000;
     private static final float LEAST_WEIGHT = 0.002f;
@@ -136,7 +139,7 @@ record Outlook(
             }
         }
         if (!terms.areOfStates()) {
-            limitUnconfirmed(hypotheses);
+            limitUnconfirmed(hypotheses, nowMillis);
         }
         return new Outlook(
                 hypotheses,
@@ -149,16 +152,23 @@ record Outlook(
     }
 
     /** The wilder a reading is, the worse calm explains it. But a faulty sensor explains it as well as any move does. */
-    private static void limitUnconfirmed(List<ChangepointHypothesis> hypotheses) {
+    private static void limitUnconfirmed(List<ChangepointHypothesis> hypotheses, long nowMillis) {
+        List<ChangepointHypothesis> unconfirmed = new ArrayList<>();
+        ChangepointHypothesis without = new ChangepointHypothesis(0);
         float sum = 0;
         for (ChangepointHypothesis hypothesis : hypotheses) {
-            sum += hypothesis.isUnconfirmed() ? hypothesis.weight : 0;
+            ChangepointHypothesis before = hypothesis.beforeWildTurn(nowMillis);
+            if (before != null || hypothesis.isUnconfirmed()) {
+                unconfirmed.add(hypothesis);
+                sum += hypothesis.weight;
+            }
+            without = before != null && without.isCalm() ? before : without;
         }
         if (sum > MOST_UNCONFIRMED) {
-            for (ChangepointHypothesis hypothesis : hypotheses) {
-                hypothesis.weight *= hypothesis.isUnconfirmed() ? MOST_UNCONFIRMED / sum : 1;
+            for (ChangepointHypothesis hypothesis : unconfirmed) {
+                hypothesis.weight *= MOST_UNCONFIRMED / sum;
             }
-            hypotheses.add(new ChangepointHypothesis(sum - MOST_UNCONFIRMED));
+            hypotheses.add(without.copy(sum - MOST_UNCONFIRMED));
         }
     }
 
@@ -263,11 +273,20 @@ record Outlook(
     /** The share of the district's forecasts that a reading now is expected to put right. */
     float worth(int slot, long nowMillis) {
         float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
-        // Only a few sensors are on patrol at a time, or all would be read before the first could answer.
-        boolean onPatrol =
-                HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % PATROL_ONE_IN
-                        == 0;
+        boolean onPatrol = isOnPatrol(slot, PATROL_ONE_IN, nowMillis);
         float neglect = onPatrol && seconds > Math.max(PATROL_SECONDS / 8, patrolSeconds) ? PATROL_WORTH : 0;
         return Math.min(1, neglect + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
+    }
+
+    /** In neighbours' reads. A first patrol is made only once, so a district of any size gets one as large as a usual district's. */
+    static float firstPatrolWorth(int slot, int sensors, long nowMillis) {
+        return isOnPatrol(slot, Math.max(1, sensors / USUAL_PATROL), nowMillis)
+                ? PATROL_WORTH * PATROL_ONE_IN * USUAL_PATROL
+                : 0;
+    }
+
+    /** Only a few sensors are on patrol at a time, or all would be read before the first could answer. */
+    private static boolean isOnPatrol(int slot, int oneIn, long nowMillis) {
+        return HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % oneIn == 0;
     }
 }

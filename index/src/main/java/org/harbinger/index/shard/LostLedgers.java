@@ -29,6 +29,9 @@ public final class LostLedgers {
     /** No gateway has it, so an arm that is filed under it is abandoned at its next probe. */
     private static final long UNKNOWN_ENDPOINT = 4;
 
+    /** A floor is a time in microseconds. No sensor's own reads and pushes come near this. */
+    private static final long LEAST_LEAPT_SEQ = 1L << 48;
+
     private LostLedgers() {}
 
     /** A tombstone from before the last recovery or restore may have been followed by a life that was lost. */
@@ -242,6 +245,16 @@ public final class LostLedgers {
         return reports
                 ? Math.max(Ledger.spentMillis(half), SharedBudget.afterCancel(emptyMillis, 0, budget))
                 : Math.max(Ledger.spentMillis(budget), emptyMillis);
+    }
+
+    /** Whether a sensor counts as armed only because it has not been read since a restore or a recovery. */
+    static boolean isAssumedArmed(ShardState state, int slot) {
+        return state.table.has(slot, SensorTable.REPORTING) && state.arms.get(slot) == null && hasLeapt(state, slot);
+    }
+
+    /** Whether a restore or a recovery has raised a sensor's numbers. */
+    static boolean hasLeapt(ShardState state, int slot) {
+        return state.table.lastSeq(slot) >= LEAST_LEAPT_SEQ;
     }
 
     /** Sets the floor, and gives the live slots. */

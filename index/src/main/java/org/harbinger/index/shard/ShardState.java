@@ -109,6 +109,7 @@ public final class ShardState {
         search.evidence().setStretch(armedOdds);
         Planner planner = new Planner(kind, table, forecaster, search, random);
         planner.setExposure(armedOdds::exposureMillis);
+        planner.setAssumedArmed(slot -> LostLedgers.isAssumedArmed(this, slot));
         planner.setUplinks(uplinks);
         ShardInfo info = header.getInfo();
         contents = new Contents(

@@ -88,7 +88,6 @@ class RestoreInAStormTest {
 
     /** The first read waits 260 s, and a patrol finds a storm within five minutes. The readings would last for half an hour. */
     @Test
-    @ExpectedToFail("matches are still rejected by then, for a cause that is not traced")
     void thatStormIsFoundOnceSensorsMayBeRead() {
         readAThirdAt(20);
         heir.reply = Radio.Reply.fresh(150);
@@ -97,6 +96,30 @@ class RestoreInAStormTest {
         heir.runSeconds(260 + 300);
 
         assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
+    }
+
+    @Test
+    void soItIsWhereTheSensorsWereImportedFirst() {
+        readAThirdAt(20);
+        importAll();
+        heir.reply = Radio.Reply.fresh(150);
+
+        restore();
+        heir.startGateway("north");
+        heir.runSeconds(260 + 300);
+
+        assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
+    }
+
+    @Test
+    void inCalmThePatrolReadsOnlyAFew() {
+        readAThirdAt(20);
+        heir.reply = Radio.Reply.fresh(20);
+
+        restore();
+        heir.runSeconds(260 + 900);
+
+        assertThat(heir.transmissions.size()).isBetween(1, MONITORS / 4);
     }
 
     private void readAThirdAt(double value) {
