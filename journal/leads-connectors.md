@@ -17,6 +17,16 @@ Independent checks left these suspicions. Scripts are in `lab/bugs/connectors`, 
 | Two rows with one `url` | [Fixed](bugs/shared-url-called-unlisted.md) |
 | A last report without Observe | [Fixed](bugs/last-report-loses-value.md) |
 | A cut number | [Fixed](bugs/cut-number-verifies.md) |
+| A sibling's fault in whole seconds loses to a value of that second | [Fixed](bugs/sibling-fault-in-whole-seconds.md) |
+| A delayed closure rejects a reopened sensor | [Fixed](bugs/closure-overtaken-by-reopening.md) |
+| A source's first line after the restore of a backup of 0.3.0 is dropped | [Fixed](bugs/correction-lost-after-old-backup.md) |
+
+## True, and against no promise
+
+- **A chunked reply whose lines end in LF alone is not read.** RFC 9112 allows that for header lines, which we accept, but not for chunks. It counts as no reply, and `status` and the log say that it is not valid HTTP. `DeviceRadioTest.chunksWithBareLineFeedsAreNoReadingAndTheCauseIsNamed` shows that.
+- **A cache header with an unknown word counts as a hit.** The manual says so. The reply then verifies nothing, and the log names the cause. The other choice would let a stored value verify.
+- **A stopped bridge or feed is named only after `max_age_s`.** Until then its readings are as young as the kind asks for, so no label is wrong. [Three sooner signs](bugs/stopped-source-not-named.md) each name sound sources, or miss frozen ones. The tests there show the moment at which it is named.
+- **A correction of a count from before `upgrade finalize` leaves its station unchecked.** 0.3.0 did not store who had pushed, so the count may be another source's. The manual's table of corrections has the case, and `RestatementsTest` shows it.
 
 ## Not fixed
 

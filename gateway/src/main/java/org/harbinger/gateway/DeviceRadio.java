@@ -169,7 +169,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             long faultMillis = sentMillis - agoMillis;
             siblingValues.accept(PushedReading.outOfService(sibling, faultMillis));
             if (afterMillis == 1 && faultMillis % 1_000 == 1) {
-                // The cluster takes a whole second for any moment of it, so this disputes a value that the first line precedes.
+                // The cluster takes a whole second for any moment of it, so this disputes a value that the first line
+                // precedes.
                 siblingValues.accept(PushedReading.outOfService(sibling, faultMillis - 1));
             }
         }

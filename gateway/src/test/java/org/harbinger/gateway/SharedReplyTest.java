@@ -39,7 +39,8 @@ class SharedReplyTest {
         assertThat(shared("{'ok': false}")).containsExactly(PushedReading.outOfService("air", NOW));
         assertThat(shared("{'ok': false, 'air': 3, 'at': 1799999990}"))
                 .containsExactly(
-                        PushedReading.outOfService("air", NOW - 10_000 + 1), PushedReading.outOfService("air", NOW - 10_000));
+                        PushedReading.outOfService("air", NOW - 10_000 + 1),
+                        PushedReading.outOfService("air", NOW - 10_000));
         assertThat(shared("{'ok': false, 'air': 3, 'at': 1799999990.25}"))
                 .containsExactly(PushedReading.outOfService("air", NOW - 9_750 + 1));
     }

@@ -401,7 +401,8 @@ final class ChangepointHypotheses {
         if (news == null || news.startMillis() <= millis) {
             return false;
         }
-        retract(hypothesis -> hypothesis.turnMillis() > millis ? new Retraction(hypothesis.turnMillis() - 1, 0, 0) : null);
+        retract(hypothesis ->
+                hypothesis.turnMillis() > millis ? new Retraction(hypothesis.turnMillis() - 1, 0, 0) : null);
         news = null;
         return true;
     }

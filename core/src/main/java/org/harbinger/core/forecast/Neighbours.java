@@ -151,7 +151,8 @@ final class Neighbours {
         Witness corrected = witness.apply(slot);
         List<Witness> all = district.slots.intStream().mapToObj(witness).toList();
         float error = scale.between(right, wrong);
-        List<Retraction> made = district.hypotheses.retract(moved -> Retraction.of(kind.family(), moved, corrected, error, all));
+        List<Retraction> made =
+                district.hypotheses.retract(moved -> Retraction.of(kind.family(), moved, corrected, error, all));
         if (made.isEmpty()) {
             return;
         }

@@ -56,11 +56,11 @@ record Retraction(long sinceMillis, float chance, float step) {
             Family family, ChangepointHypothesis moved, Witness corrected, float error, List<Witness> all) {
         long sinceMillis = Track.NEVER;
         float further = 0;
-        // A true move may have come before the false one, so only the turns that best account for the error are in doubt.
+        // A true move may have come before the false one, so only the turns that best account for the error are in
+        // doubt.
         for (long turnMillis : moved.turns()) {
             float since = turnMillis > corrected.anchorMillis ? corrected.further(moved, turnMillis - 1) : 0;
-            if (Math.abs(since - error) < Math.abs(further - error)
-                    || (further == 0 && since * error > 0)) {
+            if (Math.abs(since - error) < Math.abs(further - error) || (further == 0 && since * error > 0)) {
                 sinceMillis = turnMillis - 1;
                 further = since;
             }
@@ -115,7 +115,8 @@ record Retraction(long sinceMillis, float chance, float step) {
         }
         others.sort(null);
         float usual = others.getFloat(others.size() / 2);
-        return new Retraction(millis, 2 * seen / (tested * moved.share()), Math.abs(usual) > NOISE * furthest ? usual : 0);
+        return new Retraction(
+                millis, 2 * seen / (tested * moved.share()), Math.abs(usual) > NOISE * furthest ? usual : 0);
     }
 
     /** The same for two states, where a move takes a share of the sensors. Ordinary changes cancel out. */

@@ -190,7 +190,11 @@ record RowEvidence(
         return steps.stream()
                 .filter(step -> step.changed()
                         || dueMillis
-                                .subSet(step.atMillis - DELAY_JITTER_MILLIS, true, step.atMillis + DELAY_JITTER_MILLIS, true)
+                                .subSet(
+                                        step.atMillis - DELAY_JITTER_MILLIS,
+                                        true,
+                                        step.atMillis + DELAY_JITTER_MILLIS,
+                                        true)
                                 .isEmpty())
                 .toList();
     }

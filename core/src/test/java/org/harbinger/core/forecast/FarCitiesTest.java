@@ -100,8 +100,11 @@ class FarCitiesTest {
         SensorTable table = new SensorTable(GAUGES);
         Forecaster forecaster = new Forecaster(Kind.RIVER_GAUGE, table);
         for (int slot = 0; slot < GAUGES; slot++) {
-            double lon = Math.IEEEremainder(meridian - (slot < unread ? 0.94 : 0) + random.nextDouble(-0.03, 0.03), 360);
-            table.add(new Sensor("s" + slot, "river-gauge", "g", -17 + random.nextDouble(0.05), lon, "", 0, 30, false), 1);
+            double lon =
+                    Math.IEEEremainder(meridian - (slot < unread ? 0.94 : 0) + random.nextDouble(-0.03, 0.03), 360);
+            table.add(
+                    new Sensor("s" + slot, "river-gauge", "g", -17 + random.nextDouble(0.05), lon, "", 0, 30, false),
+                    1);
             forecaster.add(slot);
         }
         table.publish();

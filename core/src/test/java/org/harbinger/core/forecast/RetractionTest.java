@@ -79,7 +79,8 @@ class RetractionTest {
     }
 
     @Test
-    @ExpectedToFail("one slope can stand for both moves, and the keenest followers of the flood pass for those of the glitch")
+    @ExpectedToFail(
+            "one slope can stand for both moves, and the keenest followers of the flood pass for those of the glitch")
     void aTrueFloodOutlastsAGlitchOnTopOfIt() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         town.weather = (_, calm) -> calm + 30;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.harbinger.api.Kind;
 import org.harbinger.api.Names;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
@@ -31,6 +32,9 @@ final class StationReadings {
     private static final long FEED_LAG_MILLIS = 300_000;
 
     private static final long HOUR_MILLIS = 3_600_000;
+
+    /** The cluster would refuse the whole line of an older report, and with it a reopening. */
+    private static final long OLDEST_REPORT_MILLIS = 1_000L * Kind.LONGEST_MAX_AGE_SECONDS - HOUR_MILLIS;
 
     /** How far ahead a wrong time zone can put a new report. */
     private static final long LEAST_ZONE_MILLIS = HOUR_MILLIS / 2;
@@ -221,6 +225,9 @@ final class StationReadings {
                 reportedMillis(station).orElseThrow(() -> new Unusable("has no time since 2000 in last_reported"));
         if (isMisdated(id, reportedMillis, nowMillis)) {
             throw new Unusable("has a last_reported in the future");
+        }
+        if (reportedMillis < nowMillis - OLDEST_REPORT_MILLIS) {
+            throw new Unusable("has a last_reported of a year ago or more");
         }
         return new Statement(value, reportedMillis);
     }

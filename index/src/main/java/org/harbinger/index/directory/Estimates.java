@@ -55,14 +55,16 @@ final class Estimates {
         SensorTable table = shard.table();
         boolean old = ageMillis > (ask.hasMetadataVersion() ? ask.getMaxAgeS() * 1000L : evidence.maxAgeMillis());
         EstimateReply.Builder reply = EstimateReply.newBuilder();
+        float probability = shard.search().probability(slot, range, time);
         if (estimate != null
                 && !table.has(slot, SensorTable.OUTDATED)
+                && !Float.isNaN(probability)
                 && estimate.evidenceMillis() <= ask.getAtMs() + EvidenceAge.SKEW_MILLIS) {
             reply.setAgeMs(Math.max(0, ask.getAtMs() - estimate.evidenceMillis()))
                     .setExpected(estimate.expected())
                     .setLow(estimate.low())
                     .setHigh(estimate.high())
-                    .setProbability(shard.search().probability(slot, range, time));
+                    .setProbability(probability);
         }
         if (table.has(slot, SensorTable.MARKED_OUT) || (table.has(slot, SensorTable.ANSWERED_OUT) && !old)) {
             reply.setDoubt(Doubt.OUT_OF_SERVICE.ordinal());

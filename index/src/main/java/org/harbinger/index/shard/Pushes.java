@@ -141,6 +141,9 @@ final class Pushes {
         }
         double value = push.hasValue() ? Precision.asWritten(push.getValue()) : Double.NaN;
         if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
+            if (state.saferRules && push.getReopens()) {
+                Restatements.endClosure(state, slot, push.getAsOfMs());
+            }
             return PushFate.PUSH_FATE_IMPOSSIBLE;
         }
         forgetIfMisdated(state, slot, nowMillis);

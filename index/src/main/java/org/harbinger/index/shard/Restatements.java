@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * should replace, and a later date would make it too young. So the later {@code as_of} wins, and the reading keeps its date. If a later
  * value is known, or the sensor has moved since, the push replaces nothing, and the sensor is unchecked.
  *
+ * <p>A sensor's stored {@code as_of} is negative while its last push had none. That push is not the source's to take back, but the time
+ * still shows which of the source's own statements are out of date.
+ *
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/restated-readings.md.
  */
 final class Restatements {
@@ -39,25 +42,41 @@ final class Restatements {
         long lastMillis = state.uplinks.lastMillis(slot);
         if (asOfMillis == 0) {
             if (push.getTakenAtMs() > lastMillis) {
-                state.uplinks.setAsOfMillis(slot, 0);
+                long latestMillis = Math.abs(state.uplinks.asOfMillis(slot));
+                state.uplinks.setAsOfMillis(slot, latestMillis == UNKNOWN_SOURCE ? 0 : -latestMillis);
             } else if (state.uplinks.asOfMillis(slot) > UNKNOWN_SOURCE) {
                 keepBehindClosure(state, slot, value, push.getTakenAtMs() - push.getAheadMs());
             }
             return null;
         }
-        if (state.uplinks.asOfMillis(slot) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
+        if (Math.abs(state.uplinks.asOfMillis(slot)) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
             state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
         }
         if (push.getReopens() && !push.hasValue()) {
-            reopen(state, slot, asOfMillis);
+            endClosure(state, slot, asOfMillis);
+            noteReopening(state, slot, asOfMillis);
             return PushFate.PUSH_FATE_KNOWN;
         }
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
-        if (lastAsOfMillis == 0 && push.getTakenAtMs() < lastMillis) {
+        NewestObservation known = state.newest.get(slot);
+        if (asOfMillis < -lastAsOfMillis && !push.hasValue()) {
+            // A later statement has overtaken this closure. In order, that would have left an earlier value in doubt.
+            if (known != null
+                    && known.isValue()
+                    && push.getTakenAtMs() >= known.when().earliestMillis()) {
+                dispute(state, slot, known);
+            }
+            return PushFate.PUSH_FATE_KNOWN;
+        }
+        boolean differs = known != null && !known.says(value);
+        if (known != null && differs && mayCorrectOldBackup(state, slot, known, push)) {
+            dispute(state, slot, known);
+            return PushFate.PUSH_FATE_KNOWN;
+        }
+        if (lastAsOfMillis <= 0 && push.getTakenAtMs() < lastMillis) {
+            state.uplinks.setAsOfMillis(slot, Math.min(lastAsOfMillis, -asOfMillis));
             return null; // The later push had no as_of, so it is not this source's to take back.
         }
-        NewestObservation known = state.newest.get(slot);
-        boolean differs = known != null && !known.says(value);
         if (lastAsOfMillis == UNKNOWN_SOURCE && push.getTakenAtMs() < lastMillis) {
             if (known != null && differs && known.source() == Source.PUSHED && asOfMillis >= lastMillis) {
                 dispute(state, slot, known);
@@ -72,7 +91,8 @@ final class Restatements {
                 && known != null
                 && Float.isNaN(known.value())
                 && (lastAsOfMillis <= UNKNOWN_SOURCE || known.source() != Source.PUSHED);
-        state.uplinks.setAsOfMillis(slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
+        state.uplinks.setAsOfMillis(
+                slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : Math.max(asOfMillis, -lastAsOfMillis));
         if (known == null || !differs || push.getTakenAtMs() > lastMillis || asOfMillis < lastMillis) {
             return null;
         }
@@ -93,14 +113,45 @@ final class Restatements {
         return PushFate.PUSH_FATE_KNOWN;
     }
 
+    /** A backup of 0.3.0 does not say whether a reading was read, or was this source's count under a later date. */
+    private static boolean mayCorrectOldBackup(ShardState state, int slot, NewestObservation known, Push push) {
+        long savedMillis = known.when().earliestMillis();
+        if (known.source() != Source.MEASURED_ON_REQUEST
+                || !known.isValue()
+                || push.getTakenAtMs() >= savedMillis
+                || push.getAsOfMs() < savedMillis
+                || state.table.sentTickMillis(slot) != 0
+                || !LostLedgers.hasLeapt(state, slot)) {
+            return false;
+        }
+        NewestObservation inferred = InferredOrder.of(state, slot);
+        return inferred != null && inferred.when().equals(known.when());
+    }
+
+    /** A reopening may overtake the closure that it ends. So it leaves its source's last value in doubt, as that closure would have. */
+    private static void noteReopening(ShardState state, int slot, long asOfMillis) {
+        NewestObservation known = state.newest.get(slot);
+        long lastAsOfMillis = state.uplinks.asOfMillis(slot);
+        if (lastAsOfMillis <= 0) {
+            state.uplinks.setAsOfMillis(slot, Math.min(lastAsOfMillis, -asOfMillis));
+        } else if (lastAsOfMillis != UNKNOWN_SOURCE && asOfMillis > lastAsOfMillis) {
+            state.uplinks.setAsOfMillis(slot, asOfMillis);
+            if (known != null
+                    && known.isValue()
+                    && (known.source() == Source.PUSHED || known.source() == Source.MIXED)) {
+                dispute(state, slot, known);
+            }
+        }
+    }
+
     /** Leaves the sensor unchecked, if the newest thing known of it is a closure that this source may have stated earlier. */
-    private static void reopen(ShardState state, int slot, long asOfMillis) {
+    static void endClosure(ShardState state, int slot, long asOfMillis) {
         NewestObservation known = state.newest.get(slot);
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
         if (known == null
                 || known.source() != Source.PUSHED
                 || !Float.isNaN(known.value())
-                || lastAsOfMillis == 0
+                || lastAsOfMillis <= 0
                 || asOfMillis <= lastAsOfMillis
                 || asOfMillis < state.uplinks.lastMillis(slot)) {
             return;
@@ -165,8 +216,7 @@ final class Restatements {
         if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
             state.table.setAnsweredOut(
                     slot, TimeInterval.noLaterThan(known.when().latestMillis()));
-        } else {
-            state.table.setFlag(slot, SensorTable.OUTDATED, true);
         }
+        state.table.setFlag(slot, SensorTable.OUTDATED, true);
     }
 }

@@ -84,7 +84,10 @@ record SensorRows(
             carried.setOutOfServiceAt(stored(outOfService));
         }
         Schedule schedule = uplinks.get(slot);
-        if (schedule.lastMillis() != 0 || pushNumbers.taken(slot) != 0 || pushNumbers.isWaiting(slot)) {
+        if (schedule.lastMillis() != 0
+                || schedule.asOfMillis() != 0
+                || pushNumbers.taken(slot) != 0
+                || pushNumbers.isWaiting(slot)) {
             carried.getPushedBuilder()
                     .setNumbers(pushNumbers.taken(slot))
                     .setWaiting(pushNumbers.isWaiting(slot))

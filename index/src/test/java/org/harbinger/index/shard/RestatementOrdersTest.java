@@ -7,9 +7,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.harbinger.api.Range;
+import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A feed's statements, mixed with what the sensor itself says. */
 class RestatementOrdersTest {
@@ -75,6 +79,99 @@ class RestatementOrdersTest {
         new Line(12, reportedMillis, dock.nowMillis).sendTo(dock);
 
         assertThat(dock.evidence()).isEqualTo(OneDock.named(OUT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDelayedClosureDoesNotFollowItsReopening(boolean ownPushFirst) {
+        OneDock dock = new OneDock();
+        long millis = dock.nowMillis - 60_000;
+        new Line(12, millis, millis).sendTo(dock);
+        List<Line> lines = List.of(new Line(12, millis, millis + 30_000), new Line(7, millis + 10_000, 0));
+        (ownPushFirst ? lines.reversed() : lines).forEach(line -> line.sendTo(dock));
+        dock.restart();
+
+        new Line(OUT, millis + 20_000, millis + 20_000).sendTo(dock);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+
+        new Line(OUT, millis + 40_000, millis + 40_000).sendTo(dock);
+        assertThat(dock.evidence()).isEqualTo(OneDock.named(OUT));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReopeningWithNoValueMayOvertakeItsClosure(boolean hadValue) {
+        OneDock dock = new OneDock();
+        long millis = dock.nowMillis - 60_000;
+        if (hadValue) {
+            new Line(12, millis, millis).sendTo(dock);
+        }
+        reopen(dock, Push.newBuilder(), millis + 30_000);
+        dock.restart();
+        new Line(OUT, millis + 20_000, millis + 20_000).sendTo(dock);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+
+        new Line(12, millis, millis + 40_000).sendTo(dock);
+        assertThat(dock.evidence()).isEqualTo("12");
+    }
+
+    @Test
+    void aRefusedCountEndsAClosureAndNothingElse() {
+        OneDock dock = new OneDock();
+        long millis = dock.nowMillis - 60_000;
+        new Line(12, millis, millis).sendTo(dock);
+        reopen(dock, Push.newBuilder().setValue(-1), millis + 10_000);
+        assertThat(dock.evidence()).isEqualTo("12");
+
+        new Line(OUT, millis + 20_000, millis + 20_000).sendTo(dock);
+        reopen(dock, Push.newBuilder().setValue(-1), millis + 30_000);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+        assertThat(dock.state.contents.search().probability(dock.slot(), Range.atLeast(1), dock.nowMillis))
+                .isNaN();
+    }
+
+    private static void reopen(OneDock dock, Push.Builder push, long millis) {
+        push.setId("s").setTakenAtMs(millis).setAsOfMs(millis).setReopens(true);
+        Pushes.apply(
+                dock.state,
+                Observe.newBuilder().setAtMs(dock.nowMillis).addPushes(push).build());
+    }
+
+    /** Such a backup has a reading, and does not say whether it was read or pushed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSourcePutsInDoubtALaterReadingFromAnOldBackup(boolean agreesFirst) {
+        OneDock dock = new OneDock();
+        long savedMillis = dock.nowMillis;
+        dock.push(12, savedMillis);
+        Carried.Builder saved = dock.freeze().toBuilder().clearNewest().clearPushed();
+        saved.setLastSeq(savedMillis * 1_000).getReadingBuilder().setSeq(savedMillis * 1_000);
+        dock.state = PushesTest.opened();
+        dock.place(saved.build());
+        dock.run(60_000);
+        dock.restart();
+        if (agreesFirst) {
+            dock.push(12, savedMillis - 60_000, dock.nowMillis - 1_000);
+        }
+        assertThat(dock.evidence()).isEqualTo("12");
+
+        dock.push(0, savedMillis - 60_000, dock.nowMillis);
+        assertThat(dock.evidence()).isEqualTo("unchecked");
+
+        dock.push(3, dock.nowMillis, dock.nowMillis);
+        assertThat(dock.evidence()).isEqualTo("3");
+    }
+
+    @Test
+    void butNotARead() {
+        OneDock dock = new OneDock();
+        dock.state.setChargeSeq(dock.slot(), dock.nowMillis * 1_000);
+        dock.answer(dock.charge(false), 12);
+        dock.run(60_000);
+
+        dock.push(0, dock.nowMillis - 120_000, dock.nowMillis);
+
+        assertThat(dock.evidence()).isEqualTo("12");
     }
 
     @Test
