@@ -48,7 +48,7 @@ Where the partition is intact, that gives exactly the budget that was lost.
 
 Our first stand-in had one name in every partition. Its release was routed by that name's hash, so all partitions but one kept it for ever. The test of the hour's end caught that.
 
-The recount now also runs in clusters with no devices, and costs one listing of the registry for each recovery. The second case is covered only if it ends within the hour.
+The recount now also runs in clusters with no devices, and costs one listing of the registry for each recovery. If it takes longer than the hour, [the rest goes on](bugs/stuck-recount-doubles-share.md).
 
 ## Arms
 

@@ -17,12 +17,12 @@ These were reasoned, and only the last was built.
 | **Record the loss on the sensor, and allow for one arm** | Chosen |
 
 `UnseenArm` is that record. It follows the sensor through moves, splits and removal, like the rest of its arm's origin. Every path calls `UnseenArms`. A forced shard always doubts its arms, and all other paths do so once for each sensor.
-A sensor that reports has one arm abandoned. Any other keeps back only what the limit of 30 needs, and only once its gateway has named an endpoint for it, so HTTP devices pay nothing.
+A sensor that reports has one arm abandoned. Any other keeps back only what the limit of 30 needs, and only once its gateway has named an endpoint for it, so [HTTP devices pay nothing](bugs/restore-takes-reads-of-http-device.md).
 A backup's arm is news only to a sensor that has not yet counted an unseen one. All this applies from cluster version 9.
 
 ## What it cost
 
-- After a forced recovery, or the restore of another cluster's backup, CoAP sensors without `reports` get at most 25 reads an hour, for good. Those on a shared device lose a sixth of their shares, rounded up.
+- After a forced recovery, or the restore of another cluster's backup, CoAP sensors without `reports` get at most 25 reads an hour, for good. All sensors on a shared device lose a sixth of their shares, rounded up.
 - Each forced recovery takes 5 reads an hour from the sensors with `reports` in its forced shards. After three they are not armed again.
 
 ## What no rule can do
@@ -40,7 +40,7 @@ In each pair below, the backup, the gateways' outcomes and the device's answers 
 ## What is left by choice
 
 - A sensor with a budget under 30 that was armed only in the lost history can pass that budget by 5, once. It stays within 30. The third option would cover it, at too high a cost. `UnseenArmTest` has an expected failure.
-- A share of 1 keeps nothing back, and neither does a share that is read over HTTP. A shared device with such shares can pass 30 if the lost history took one of its sensors off the device and armed it. This was not run.
+- A share of 1 keeps nothing back, so [a device with six or more of them](bugs/device-keeps-back-too-little.md) can pass 30 if the lost history took one of its sensors off the device and armed it.
 
 ## A wrong turn
 

@@ -1,5 +1,7 @@
 package org.harbinger.index.directory;
 
+import org.harbinger.index.metadata.wire.ClusterEntry;
+import org.harbinger.index.metadata.Entries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * forced shard may have a sensor's earlier, higher budget. So every registered sensor claims its share anew, and one that finds
  * no room has its budget cut to what is left. No partition grants another claim until that is done. Thread-safe.
  *
- * <p>It runs after the recovery, in the hour for which forced shards read no sensor that has a device.
+ * <p>It runs after the recovery. The sensors of forced shards that have a device are not read for an hour, nor until it is done.
  */
 final class ShareRecount {
     private static final Logger LOG = LoggerFactory.getLogger(ShareRecount.class);
@@ -56,7 +58,28 @@ final class ShareRecount {
                 .map(group -> ShareTable.standIn(
                         group.getDirectoryPartition(), held.directoryGroups().size()))
                 .toList();
-        return directory.commitShares(Step.STEP_FORGET, standIns, newDeadline());
+        return directory.commitShares(Step.STEP_FORGET, standIns, newDeadline()).thenCompose(_ -> holdReads(held));
+    }
+
+    /** An earlier recovery's lower floor stands if its recount has not ended. */
+    private CompletableFuture<Topology> holdReads(Topology held) {
+        boolean forcedAShard =
+                held.groups().stream().anyMatch(group -> group.hasShard() && Recoveries.isForced(group.getId(), held));
+        return forcedAShard && versions.has(ClusterVersion.SAFER_RULES) && uncountedSeqFloor(held) == 0
+                ? setUncountedSeqFloor(held.epoch(), held.cluster().getSeqFloor())
+                : CompletableFuture.completedFuture(held);
+    }
+
+    private CompletableFuture<Topology> setUncountedSeqFloor(long epoch, long seqFloor) {
+        return metadata.edit(newDeadline(), seen -> {
+            ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
+            cluster.getRepairsBuilder().setUncountedSeqFloor(seqFloor);
+            return uncountedSeqFloor(seen) == seqFloor ? List.of() : List.of(Entries.of(cluster));
+        });
+    }
+
+    private static long uncountedSeqFloor(Topology topology) {
+        return topology.cluster().getRepairs().getUncountedSeqFloor();
     }
 
     /** Gives every partition a stand-in, since another cluster may have let other sensors use any share in the past hour. */
@@ -77,6 +100,9 @@ final class ShareRecount {
         Topology topology = metadata.topology();
         if (running.isDone() && !topology.isRecovering() && mayHaveDevices()) {
             running = Futures.inTurn(topology.directoryGroups(), group -> recount(group.getDirectoryPartition(), 0))
+                    .thenCompose(_ -> uncountedSeqFloor(topology) == 0
+                            ? CompletableFuture.completedFuture(topology)
+                            : setUncountedSeqFloor(topology.epoch(), 0))
                     .thenCompose(_ -> directory.commitEverywhere(
                             ShareCommand.newBuilder()
                                     .setStep(Step.STEP_RECOUNTED)

@@ -82,7 +82,16 @@ final class SensorReads implements Reads {
         return !table.has(slot, SensorTable.PAUSED)
                 && Ledger.allows(table.fullAtMillis(slot), pipeline.tickMillis())
                 && !isResting(slot)
-                && !pipeline.hasJustAnswered(slot);
+                && !pipeline.hasJustAnswered(slot)
+                && !awaitsRecount(slot);
+    }
+
+    /** A forced recovery may have given the sensor back a share of its device that another has taken since. */
+    private boolean awaitsRecount(int slot) {
+        long seqFloor = topology.get().cluster().getRepairs().getUncountedSeqFloor();
+        return seqFloor != 0
+                && table.lastSeq(slot) >= seqFloor
+                && !table.device(slot).isEmpty();
     }
 
     boolean isResting(int slot) {

@@ -47,14 +47,24 @@ public final class UnseenArms {
         }
     }
 
-    /** The reads an hour that a sensor gives up for an unseen arm that is not counted as abandoned. */
+    /**
+     * The reads an hour that a sensor gives up for an unseen arm that is not counted as abandoned. Any sensor of a shared device
+     * may hold it, so each gives up its part, even if it cannot be armed itself or its own shard was not forced.
+     */
     static int reserve(ShardState state, int slot) {
-        if (state.arms.origin(slot).unseen() != UnseenArm.RESERVED) {
-            return 0;
-        }
+        UnseenArm unseen = state.arms.origin(slot).unseen();
         int budget = state.table.readsPerHour(slot);
-        return state.table.device(slot).isEmpty()
-                ? Math.max(0, budget + SharedBudget.ABANDONED_ARM_CONTACTS - Sensor.MAX_READS_PER_HOUR)
-                : Math.ceilDiv(budget * SharedBudget.ABANDONED_ARM_CONTACTS, Sensor.MAX_READS_PER_HOUR);
+        if (state.table.device(slot).isEmpty()) {
+            return unseen == UnseenArm.RESERVED
+                    ? Math.max(0, budget + SharedBudget.ABANDONED_ARM_CONTACTS - Sensor.MAX_READS_PER_HOUR)
+                    : 0;
+        }
+        if (unseen == UnseenArm.POSSIBLE && state.table.has(slot, SensorTable.REPORTING)) {
+            return 0; // Half of its share is kept back already, for an arm that it has not been seen to hold.
+        }
+        boolean historyWasLost = unseen != UnseenArm.NONE || (state.saferRules && state.time.getVersionFloor() > 0);
+        return historyWasLost
+                ? Math.ceilDiv(budget * SharedBudget.ABANDONED_ARM_CONTACTS, Sensor.MAX_READS_PER_HOUR)
+                : 0;
     }
 }

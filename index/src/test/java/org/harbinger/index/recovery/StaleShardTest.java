@@ -1,5 +1,8 @@
 package org.harbinger.index.recovery;
 
+import org.harbinger.index.metadata.Topology;
+import java.util.stream.Stream;
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -21,6 +24,8 @@ class StaleShardTest {
     private String survivor;
     private String forcedKind;
     private String intactKind;
+    private Sensor giver;
+    private Sensor taker;
 
     @Test
     void shouldKeepTheReadingsOfSensorsThatHadLeftItThoughTheirPartitionIsForcedToo() {
@@ -48,17 +53,7 @@ class StaleShardTest {
 
     @Test
     void shouldCutABudgetThatIsTurnedBackToWhatItsDeviceHasLeft() {
-        setUp(false);
-        Sensor giver = sensors(forcedKind).get(0);
-        Sensor taker = sensors(intactKind).get(1);
-        cluster.await(cluster.registry().put(giver.withDevice("post", 20)));
-        cluster.runSeconds(1);
-        SimDisk.Image oldDisk = cluster.machine(survivor).disk().copy();
-        cluster.await(cluster.registry().put(giver.withDevice("post", 5)));
-        cluster.runSeconds(3_700);
-        cluster.await(cluster.registry().put(taker.withDevice("post", 25)));
-        stranded.holders().forEach(server -> cluster.machine(server).losePower());
-        cluster.machine(survivor).disk().restore(oldDisk);
+        turnBackAShare();
 
         assertThat(recover()).anyMatch(line -> line.endsWith("as they were before it: d0"));
         cluster.runSeconds(10);
@@ -69,6 +64,38 @@ class StaleShardTest {
     }
 
     @Test
+    void shouldNotSpendAShareThatIsTurnedBackWhileTheRecountIsStuck() {
+        turnBackAShare();
+        recover();
+        List<String> stopped = stallTheRecount();
+        cluster.runSeconds(3_700);
+
+        assertThat(contactsInABusyHour(giver, taker)).isBetween(19, 30);
+        assertThat(cluster.transmissions).containsOnlyKeys(taker.id());
+
+        stopped.forEach(cluster::start);
+        cluster.runSeconds(60);
+        assertThat(cluster.transmissions.get(giver.id())).hasSize(1);
+        contactsInABusyHour(giver, taker);
+        assertThat(cluster.transmissions.get(taker.id())).hasSizeBetween(18, 20);
+        assertThat(cluster.transmissions.get(giver.id()))
+                .as("reads after a lowered budget's quiet hour")
+                .hasSize(1);
+    }
+
+    /** The lost entries may have taken the giver off the device and armed it, and that arm can make five contacts. */
+    @Test
+    void shouldLeaveRoomForAnUnseenArmInTheSharesOfIntactShardsToo() {
+        turnBackAShare();
+        recover();
+        cluster.runSeconds(3_700);
+        contactsInABusyHour(giver, taker);
+        cluster.runSeconds(2_000);
+
+        assertThat(contactsInABusyHour(giver, taker)).isBetween(20, 25);
+    }
+
+    @Test
     void shouldReportALossInItAsLocal() {
         setUp(false);
         cluster.machine(survivor).crash();
@@ -76,6 +103,45 @@ class StaleShardTest {
         stranded.lost().forEach(server -> cluster.machine(server).crash());
 
         assertThat(recover().getLast()).contains("lost 10 sensors", "no answer that touches the recovered shards");
+    }
+
+    /** The survivor goes back to when the giver had 20 of a device, though the taker has 25 of it by now. */
+    private void turnBackAShare() {
+        setUp(false);
+        giver = sensors(forcedKind).get(0);
+        taker = sensors(intactKind).get(1);
+        cluster.await(cluster.registry().put(giver.withDevice("post", 20)));
+        cluster.runSeconds(1);
+        SimDisk.Image oldDisk = cluster.machine(survivor).disk().copy();
+        cluster.await(cluster.registry().put(giver.withDevice("post", 5)));
+        cluster.runSeconds(3_700);
+        cluster.await(cluster.registry().put(taker.withDevice("post", 25)));
+        stranded.holders().forEach(server -> cluster.machine(server).losePower());
+        cluster.machine(survivor).disk().restore(oldDisk);
+    }
+
+    /** Stops the first partition of the directory, and neither sensor's shard. */
+    private List<String> stallTheRecount() {
+        Topology map = cluster.node().topology();
+        List<String> partition = map.directoryGroups().getFirst().getMembersList();
+        List<String> victims = partition.stream()
+                .filter(cluster.running()::contains)
+                .sorted(Comparator.comparing(server -> Stream.of(forcedKind, intactKind)
+                        .filter(kind -> map.shardAt(kind, 0).members().contains(server))
+                        .count()))
+                .limit(partition.stream().filter(cluster.running()::contains).count() - 1)
+                .toList();
+        victims.forEach(server -> cluster.machine(server).crash());
+        return victims;
+    }
+
+    private int contactsInABusyHour(Sensor... wanted) {
+        cluster.transmissions.clear();
+        for (long endMillis = cluster.sim.nowMillis() + 3_590_000; cluster.sim.nowMillis() < endMillis; ) {
+            Stream.of(wanted).forEach(cluster::demand);
+            cluster.runSeconds(5);
+        }
+        return cluster.transmissions.values().stream().mapToInt(List::size).sum();
     }
 
     /** Takes the first cluster whose placement allows such a loss. */
