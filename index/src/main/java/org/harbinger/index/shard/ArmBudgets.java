@@ -28,6 +28,9 @@ public final class ArmBudgets {
     /** An unwanted arm is worth this many probes. */
     public static final int MOST_TRIES = 3;
 
+    /** The endpoint of a way to the sensor that can carry no arm, such as HTTP. */
+    private static final long NO_ARMS = 2;
+
     private ArmBudgets() {}
 
     public static Origin origin(ShardState state, int slot) {
@@ -103,7 +106,7 @@ public final class ArmBudgets {
             // To the sensor this is another gateway. The former one accepts no report once no server watches it.
             abandon(state, slot);
         }
-        if (close.getEndpoint() != 0 && before.unseen().isUncounted()) {
+        if (close.getEndpoint() != 0 && close.getEndpoint() != NO_ARMS && before.unseen().isUncounted()) {
             allowForUnseenArm(state, slot, charge);
         } else if (close.getEndpoint() != 0 && before.unseen() == UnseenArm.DUE) {
             if (origin(state, slot).abandonedArms() == before.abandonedArms()) {
@@ -146,6 +149,9 @@ public final class ArmBudgets {
     private static boolean misses(ShardState state, Origin arm, Close close, OpenCharge charge) {
         if (close.getEndpoint() == 0) {
             return state.saferRules && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
+        }
+        if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == NO_ARMS) {
+            return close.getEndpoint() != NO_ARMS;
         }
         if (arm.unplacedBoot() != 0) {
             return arm.unplacedBoot() != charge.getBootId() || !close.getOnlyEndpoint();

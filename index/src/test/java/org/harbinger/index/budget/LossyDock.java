@@ -112,7 +112,7 @@ final class LossyDock {
                 .orElse(0);
     }
 
-    /** A way to the device. That of endpoint 0 cannot carry arms. */
+    /** A way to the device. Those of endpoints 0 and 2 cannot carry arms. */
     Radio radio(long endpoint) {
         return new Radio() {
             @Override
@@ -138,7 +138,7 @@ final class LossyDock {
 
             @Override
             public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
-                Hold hold = endpoint == 0
+                Hold hold = endpoint == 0 || endpoint == 2
                         ? Hold.REFUSED
                         : take(sensor, translated.getOrDefault(endpoint, endpoint), seq, arm);
                 transmit(sensor, seq, reply -> done.accept(reply.with(hold)));

@@ -155,6 +155,20 @@ class UnseenArmTest {
         assertThat(dock.mostInAnHour()).isBetween(29L, 30L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatOurGatewayReadsOverHttp(boolean reports) {
+        start(1);
+        restartGateway("north", dock.radio(2));
+        put(PLAIN.withReports(reports));
+        demandFor(3_000);
+
+        NewCluster.restore(cluster, backup());
+
+        runABusyHour(PLAIN.withReports(reports));
+        assertThat(dock.mostInAnHour()).isBetween(29L, 30L);
+    }
+
     @Test
     @ExpectedToFail(
             value = "No reserve covers any number: journal/unseen-arms.md",
