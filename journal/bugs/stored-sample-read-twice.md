@@ -6,6 +6,6 @@
 
 **Cause.** The rest counted from the sample's date.
 
-**Fix.** The rest counts from [when the answer is heard](read-again-after-move.md). A new leader does not know of it, so a change of leader within those 5 s can still waste one read.
+**Fix.** The rest counts from [when the answer is heard](read-again-after-move.md). [A new leader infers it](new-leader-reads-again.md).
 
 **Test.** `RestAfterAnAnswerTest.thatBroughtAStoredSample`.

@@ -1,5 +1,6 @@
 package org.harbinger.index.probe;
 
+import org.harbinger.index.shard.Rests;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -65,6 +66,7 @@ final class ContactPipeline {
     private boolean entryDue;
 
     private boolean flushQueued;
+    private boolean begun;
     private boolean stopped;
 
     ContactPipeline(
@@ -137,6 +139,10 @@ final class ContactPipeline {
         nowMillis = monotonicMillis();
         tickMillis = term.tickMillis();
         rests.endThoseOver(nowMillis);
+        if (!begun) {
+            begun = true;
+            rests.takeOver(term.machine().loggedRests(), tickMillis, nowMillis);
+        }
         links.followMetadata(nowMillis);
         dates.noteAnyLeap();
         inbox.drain(arrival -> hear(arrival.report(), Math.min(arrival.atMillis(), nowMillis)));
@@ -167,7 +173,12 @@ final class ContactPipeline {
         nextEntry.addCloses(close);
         switch (close.getEnding()) {
             case ENDING_READING, ENDING_STALE_READING, ENDING_OUT_OF_SERVICE -> rests.begin(close.getId(), nowMillis);
-            default -> {}
+            default -> {
+                if (!settlement.expectsOutcome(close.getId())) {
+                    // Its answer may have gone to another leader.
+                    rests.begin(close.getId(), nowMillis);
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package org.harbinger.index.probe;
 
+import org.harbinger.index.shard.ShardMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One spell of leadership: its shard time, and its entries in the log.
  *
- * <p>Shard time goes on from the last tick in the log at the rate of this process's monotonic clock, starting when the
- * term's first entry is applied. It therefore never runs ahead of true time, and stands still between leaders. Each
+ * <p>Shard time goes on from the last tick in the log at the rate of this process's monotonic clock, starting when this
+ * replica applied that tick. It therefore never runs ahead of true time, and loses only what no such replica has seen pass. Each
  * entry names its term, so one whose tick was read under an earlier term changes nothing.
  *
  * <p>It stands still through a suspend too, so no ledger refills, and no reading from before one is vouched for.
@@ -32,7 +33,7 @@ final class LeaderTerm {
         }
     }
 
-    /** The most that a change of leader adds to a sensor's wait, beyond the time without one. */
+    /** The most that a leader which has restarted adds to a sensor's wait, beyond the time for which it was down. */
     private static final long MOST_UNSAVED_MILLIS = 10_000;
 
     /** The server whose return let this one be elected may settle a dispute about the time, once the clocks are next compared. */
@@ -50,6 +51,10 @@ final class LeaderTerm {
         this.group = group;
         this.clock = clock;
         this.onOpened = onOpened;
+    }
+
+    ShardMachine machine() {
+        return (ShardMachine) group.machine();
     }
 
     long id() {
@@ -72,7 +77,8 @@ final class LeaderTerm {
                 });
             }
         } else if (start == null) {
-            start = new Start(time.getTickMs(), clock.monotonicNanos(), time.getTermStartMs());
+            long sinceMillis = machine().millisSinceLastTick();
+            start = new Start(time.getTickMs() + sinceMillis, clock.monotonicNanos(), time.getTermStartMs());
         }
         if ((clock.isInDoubt() || !clock.isCompared())
                 && group.status().voters().size() == 1) {

@@ -1,5 +1,8 @@
 package org.harbinger.index.budget;
 
+import java.util.function.BiConsumer;
+import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.api.Sensor;
@@ -32,5 +35,46 @@ class IdleShardTimeTest {
         assertThat(cluster.transmissions)
                 .as("reads after 320 s of a rest of 260 s")
                 .containsKey(sensor.id());
+    }
+
+    @Test
+    void shouldCountTheTimeWithoutALeaderThatAReplicaHasSeenPass() {
+        assertThatAnOutageEarnsReads(
+                (three, server) -> three.sim.network().isolate(three.machine(server)),
+                (three, server) -> three.sim.network().rejoin(three.machine(server)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only wall clocks saw it pass: journal/bugs/ledgers-stand-still.md",
+            withExceptions = AssertionError.class)
+    void shouldCountTheTimeOfAPowerCut() {
+        assertThatAnOutageEarnsReads((three, server) -> three.machine(server).losePower(), TestCluster::start);
+    }
+
+    private static void assertThatAnOutageEarnsReads(
+            BiConsumer<TestCluster, String> begin, BiConsumer<TestCluster, String> end) {
+        TestCluster three = new TestCluster(1, 3);
+        Sensor sensor = three.register(1).getFirst();
+        three.settle();
+        for (int read = 0; read < 4; read++) {
+            three.demand(sensor);
+            three.runSeconds(7);
+        }
+        assertThat(three.transmissions.get(sensor.id())).hasSize(3);
+
+        List<String> servers = three.running();
+        servers.forEach(server -> begin.accept(three, server));
+        three.runSeconds(240);
+        servers.forEach(server -> end.accept(three, server));
+        three.settle();
+        for (int read = 0; read < 4; read++) {
+            three.demand(sensor);
+            three.runSeconds(7);
+        }
+
+        assertThat(three.transmissions.get(sensor.id()))
+                .as("two more reads are earned in 260 s, and a third in 390 s")
+                .hasSize(5);
     }
 }

@@ -1,5 +1,8 @@
 package org.harbinger.index.budget;
 
+import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.index.ShardReplicas;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An app verifies a sensor all the time. Whatever follows an answer, the next read waits five seconds, and little longer. */
 class RestAfterAnAnswerTest {
-    private final TestCluster cluster = new TestCluster(1, 1);
+    private TestCluster cluster = new TestCluster(1, 1);
     private final Sensor sensor = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
 
     @Test
@@ -40,6 +43,35 @@ class RestAfterAnAnswerTest {
         cluster.await(cluster.registry().put(changed));
 
         assertThatItRests(changed);
+    }
+
+    /** The probe is late, and its leader dies with the outcome on its way, or once that is in the log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void throughAChangeOfLeader(int afterMillis) {
+        cluster = new TestCluster(1, 3);
+        cluster.settle();
+        readOnce();
+        cluster.runSeconds(140);
+        String leader = ShardReplicas.groups(cluster, "s0").stream()
+                .filter(group -> group.machine() instanceof ShardMachine shard
+                        && shard.contents().table().size() == 1)
+                .findFirst()
+                .orElseThrow()
+                .leader();
+        cluster.transmissions.clear();
+        cluster.gateway("north").pause();
+        var _ = cluster.startSearch(leader, TestCluster.verifying(sensor));
+        cluster.sim.runFor(Duration.ofMillis(1_700));
+        cluster.gateway("north").resume();
+        assertThat(cluster.sim.runUntil(() -> cluster.transmissions.containsKey("d"), Duration.ofMillis(200)))
+                .isTrue();
+        cluster.sim.runFor(Duration.ofMillis(afterMillis));
+        cluster.machine(leader).crash();
+
+        List<TestCluster.Transmission> reads = demandUntil(2, sensor);
+        assertThat(Duration.ofNanos(reads.get(1).nanos() - reads.get(0).nanos()))
+                .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(12));
     }
 
     private void readOnce() {

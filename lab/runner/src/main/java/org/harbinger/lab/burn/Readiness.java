@@ -13,7 +13,7 @@ import org.harbinger.lab.evidence.LoggedContact;
  */
 final class Readiness {
     /**
-     * Half the legal limit. Ledgers stand still while a shard has no leader, so a seed with long outages gets no
+     * Half the legal limit. No sensor is read while its shard has no leader, so a seed with long outages gets no
      * closer.
      */
     private static final double LEAST_CONTACTS_A_SENSOR_HOUR = 15;

@@ -1,4 +1,4 @@
-package org.harbinger.index.probe;
+package org.harbinger.index.shard;
 
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -7,22 +7,28 @@ import java.util.SequencedMap;
  * The sensors that may have answered in the last five seconds, so that another read would be wasted. They are kept by id, since
  * a write can give a sensor another slot, and take its reading away. Only the group's loop may use it.
  */
-final class Rests {
-    static final long MILLIS = 5_000;
+public final class Rests {
+    public static final long MILLIS = 5_000;
 
     private final SequencedMap<String, Long> sinceMillis = new LinkedHashMap<>();
 
-    void begin(String id, long nowMillis) {
+    public void begin(String id, long nowMillis) {
         sinceMillis.putLast(id, nowMillis);
     }
 
-    void endThoseOver(long nowMillis) {
+    public void endThoseOver(long nowMillis) {
         while (!sinceMillis.isEmpty() && nowMillis - sinceMillis.firstEntry().getValue() >= MILLIS) {
             sinceMillis.pollFirstEntry();
         }
     }
 
-    boolean includes(String id) {
+    public boolean includes(String id) {
         return sinceMillis.containsKey(id);
+    }
+
+    /** Rests from now all that are still resting in {@code other}, on whose clock it is {@code othersMillis}. */
+    public void takeOver(Rests other, long othersMillis, long nowMillis) {
+        other.endThoseOver(othersMillis);
+        other.sinceMillis.keySet().forEach(id -> begin(id, nowMillis));
     }
 }

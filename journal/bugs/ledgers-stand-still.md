@@ -1,0 +1,16 @@
+# Ledgers earned nothing while their shard had no leader
+
+**Found by** the burn. Six seeds had too few contacts, and two left a sensor unread for over 780 s of health. [The traces](../mending-the-burn.md#where-the-reads-went) show one cause.
+
+**How it showed.** After an outage, spent sensors waited as long as they would have before it, though nobody had read them meanwhile.
+
+**Cause.** A new leader went on from the last tick in the log, as if no time had passed since.
+
+**Fix.** It adds the time since its own replica applied that tick, by its monotonic clock. The tick was read before that, so shard time still never runs ahead of true time. No entry or rule of the log changed.
+
+**Still open.** A process that has restarted vouches only for its own life, even if another replica has seen more. After a power cut of all, only wall clocks know how long it took, and a wrong one would refill every ledger.
+So that time earns nothing, which errs on the safe side. Seed 10700024 loses about 1,700 of its 4,200 s so, and has 6.4 contacts a sensor-hour where the burn asks for about 7. It still fails.
+
+**Cost.** None known.
+
+**Tests.** `IdleShardTimeTest.shouldCountTheTimeWithoutALeaderThatAReplicaHasSeenPass`. `shouldCountTheTimeOfAPowerCut` is expected to fail.
