@@ -5,7 +5,7 @@
 ## Too few contacts
 
 Seeds 10008824, 10880106, 15880109, 18880046 and 19880053 still failed, with 5.3 to 10.8 contacts a sensor-hour. The floor seems to ask for reads that the ledgers forbid.
-It lets a rest of 780 s run by the simulation's clock, but a ledger stands still while its shard has no leader, since no server can vouch for that time.
+It lets a rest of 780 s run by the simulation's clock, but a ledger stood still while its shard had no leader. We thought that no server could vouch for that time, and so tried to change the check.
 
 | Replacement | Verdict |
 |---|---|
@@ -14,34 +14,34 @@ It lets a rest of 780 s run by the simulation's clock, but a ledger stands still
 | Stop the rest's clock for the share of shards that have no leader, and only before the cluster is healthy again | Built, and taken out again. All five seeds passed, and so did 10700024, 10003587, 10003673 and 10003543. But an independent check found it looser: the floor of 15 already allows for outages, and the excuse came from the product's own state. |
 | The same, with a second floor of 22 an hour for healthy time outside rests, where the ledgers allow 27.7 | Tried. Three seeds had 9.7, 19.0 and 20.0 in that time, over 476 s, 338 s and 1,150 s. We did not trace why, and a floor chosen to fit them would prove nothing. |
 
-**So the check is as it was, and these seeds still fail.** The last figures mean that a real shortfall is not ruled out.
+**So the check is as it was.** The fault was in the product.
 
-### Where the reads go missing
+### Where the reads went
 
-Six seeds fail so on 6100495a. We logged their contacts, and measured the waits after each recovery or restore in healthy time, for sensors that do not report.
-A lost ledger allows a first read after 260 s, a second 650 s later, and then one every 130 s. Each cell has the median and the longest wait that ended in a read, in seconds.
+Measuring waits in healthy time showed little: 310 of 2,919 first reads after a rest seemed late, but healthy time is not a ledger's time. So we had each leader print the state of every sensor each 10 s.
+The table has the seconds of an average sensor, of 4,200.
 
-| Seed | First read (260) | Second (650) | Later ones (130) |
-|---|--:|--:|--:|
-| 10003587 | 284, 561 | 302, 316 | 127, 145 |
-| 10003673 | 213, 498 | 630, 644 | 126, 131 |
-| 10700024 | 188, 500 | 582, 583 | none |
-| 10880106 | 268, 597 | 596, 606 | 123, 145 |
-| 18880046 | 109, 187 | 464, 479 | 0, 116 |
-| 19880053 | 261, 271 | 567, 701 | 121, 243 |
+| Seed | Its shard had a leader | Of that, its ledger forbade a read | After the fix |
+|---|--:|--:|---|
+| 10003587 | 2,287 | 2,147 | Passes |
+| 10003673 | 2,983 | 2,826 | Passes |
+| 10700024 | 2,466 | 2,388 | Fails, with 6.4 contacts a sensor-hour in place of 5.5 |
+| 10880106 | 2,968 | 2,847 | Passes |
+| 19880053 | 2,616 | 2,439 | Passes |
 
-Of 3,230 second and later reads, 6 came more than 30 s of health after that allowance. So most of the shortfall is rest that outages stretch: in 19880053 the 650 s took about 1,300 to 1,500 s.
-Of 2,919 first reads, 310 came that late, 212 of them in 10003587. Six waits that ended in no read were that long too. A recovery keeps a known debt that is larger than the assumed one, which may explain the late first reads, but **we did not trace them.**
-Healthy time is only a lower bound on a ledger's time, so this says nothing of reads that were allowed during faults.
+So leaders read whatever the ledgers allowed, and the ledgers lost all the time without a leader. These clusters have two servers, of which one was often running all along, and could have vouched for it.
+[Now it does](bugs/ledgers-stand-still.md). In 10700024 most of the time is lost while both are down. Seed 18880046 had already stopped failing, and its 3,185 s had 3,055 s of waiting.
 
 ## A sensor unread for 819 s
 
-In 10008512, on two servers with no recovery, sensor 187 reports. It was put again at 1,751 s, and answered probes at 1,984 s and 3,212 s, with no contact between.
-What its ledger owed was not logged, so the cause is not known. The seed still fails.
+In 10008512, and in the new seed 10990020, an armed sensor changed gateway, and its cancel left it 650 s to wait. Outages stretched that to over 900 s, and to 1,250 s.
+Its next probe was charged as a disk failed, and never reached it. That cost another 260 s, since no server could know that it was not sent.
 
-## A founder without seeds
+Both seeds pass with the same fix. The check's 780 s still allow for only 130 s after those 650, so another seed with such a lost probe may fail it.
 
-In 10005055 the two servers end up at each other's first addresses, and a recovery then writes off the founder, which never joins again. No fix was tried, and the seed still fails.
+## A server that was never found again
+
+In 10005055 [no server knew where the other had moved to](bugs/moved-server-is-never-found.md).
 
 ## A disaster that left no member
 
