@@ -13,12 +13,16 @@
 | A registered sensor gets none of a backup's liabilities. | [Fixed](bugs/restore-forgets-arms-past.md#a-sensor-that-was-registered-first) |
 | A restore knows no arm made since its backup. | [Fixed for one arm of a sensor with `reports`](bugs/restore-forgets-arm-of-later-gateway.md) |
 | An address translator changes under an arm, or several arms were abandoned since a backup. | [Nothing can show them](proof-that-an-arm-ended.md#what-is-still-not-seen). |
+| A forced recovery gives a shard an older share of a device. | [Fixed](bugs/stuck-recount-doubles-share.md) |
+| Nobody pays for a report just after a move. | True, but the report is among [the tries that nobody hears](bugs/lowered-budget.md), which the reads pay for anyway. Every budget from 11 to 30 holds: `LoweredBudgetOnALossyRadioTest.shouldKeepThemThroughAMoveToAnotherShardJustBeforeAReport`. |
+| An arm that never existed is abandoned. | Not for a change of endpoint after it has ended. [Confirmed, and open](bugs/abandons-arm-of-silent-sensor.md) for a sensor that is silent through two changes of gateway. |
+| 5,000 queries cost twice the contacts of 50. | Not reproduced. Fifteen bursts over 40 docks cost 154, 156 and 201 contacts on three seeds, where bursts of 50 cost 145, 156 and 195. `HerdContactsTest` runs the first five. The first run's script is lost. Demand counts 2 queries a second at one place, so a herd that took longer to send would count for more. |
+| `usage` is above the devices' count. | It counts a probe whose outcome was lost, as the ledger does. No server can tell whether that was transmitted: `UsageTest.shouldCountAProbeWhoseOutcomeIsLostAsTheLedgerDoes`. The manual now says so. |
+| A former gateway reads after its cancel was answered. | A cancel is repeated if its outcome is lost in a move, as the manual says. It is paid for, and abandons nothing: `FormerGatewayTest.shouldRepeatOnlyACancelWhoseOutcomeWasLostInAMoveToAnotherShard`. The seven real cases were not run again; [seven earlier ones](bugs/cancel-through-former-gateway.md) were traced. |
+| A sensor is read again within 5 s amid faults. | [Fixed](bugs/new-leader-reads-again.md) |
 
 ## Not run
 
 - A watch showed an older reading than a search of the same millisecond.
 - A gateway starts with its clock behind.
 - A CoAP message id recurs after a step of the gateway's clock.
-- A forced recovery gives a shard an older share of a device, and nobody pays for a report just after a move.
-- A change of a gateway's endpoint abandons an arm that never existed.
-- 5,000 queries cost twice the contacts of 50, `usage` is above the devices' count, and a former gateway reads after its cancel.

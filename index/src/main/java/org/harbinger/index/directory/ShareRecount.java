@@ -1,7 +1,5 @@
 package org.harbinger.index.directory;
 
-import org.harbinger.index.metadata.wire.ClusterEntry;
-import org.harbinger.index.metadata.Entries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,9 +16,11 @@ import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
+import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;

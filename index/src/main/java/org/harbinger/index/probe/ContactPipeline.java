@@ -1,6 +1,5 @@
 package org.harbinger.index.probe;
 
-import org.harbinger.index.shard.Rests;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.Accounts;
 import org.harbinger.index.shard.Arming;
+import org.harbinger.index.shard.Rests;
 import org.harbinger.index.shard.ShardLeader;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Charge;

@@ -1,6 +1,5 @@
 package org.harbinger.index.probe;
 
-import org.harbinger.index.shard.ShardMachine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -9,6 +8,7 @@ import org.harbinger.cluster.Group;
 import org.harbinger.core.search.LeaderTimestamp;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.index.shard.wire.Applied;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Contacts;

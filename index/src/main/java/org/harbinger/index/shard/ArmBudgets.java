@@ -106,7 +106,9 @@ public final class ArmBudgets {
             // To the sensor this is another gateway. The former one accepts no report once no server watches it.
             abandon(state, slot);
         }
-        if (close.getEndpoint() != 0 && close.getEndpoint() != NO_ARMS && before.unseen().isUncounted()) {
+        if (close.getEndpoint() != 0
+                && close.getEndpoint() != NO_ARMS
+                && before.unseen().isUncounted()) {
             allowForUnseenArm(state, slot, charge);
         } else if (close.getEndpoint() != 0 && before.unseen() == UnseenArm.DUE) {
             if (origin(state, slot).abandonedArms() == before.abandonedArms()) {

@@ -3,6 +3,7 @@ package org.harbinger.index.arm;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ import org.harbinger.protocol.wire.Arm;
 import org.harbinger.protocol.wire.Result;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A dock that north has armed is given to south, still with {@code reports}. It keeps an arm for each gateway. */
 class FormerGatewayTest {
@@ -54,6 +56,79 @@ class FormerGatewayTest {
 
         assertThat(north.reads).isEqualTo(reads + 1);
         assertThat(north.arm.getEdgesList()).isEmpty();
+    }
+
+    @Test
+    void shouldRepeatOnlyACancelWhoseOutcomeWasLostInAMoveToAnotherShard() {
+        cluster.runSeconds(10);
+        int reads = north.reads;
+        moveSouth(-0.12);
+        cluster.sim.runUntil(() -> north.reads > reads, Duration.ofMinutes(10));
+        cluster.sim.network().isolate(cluster.gateway("north"));
+        sensor = Sensor.of("d", "air-monitor", "south", 51.5, -0.12).withReports(true);
+        cluster.await(cluster.registry().put(sensor));
+        cluster.sim.network().heal();
+        driveFor(5_400);
+
+        assertThat(north.reads).isEqualTo(reads + 2);
+        assertThat(north.arm.getEdgesList()).isEmpty();
+        assertThat(abandonedArms()).isZero();
+        assertThatNoHourHasOver(30);
+    }
+
+    @Test
+    void shouldAbandonNoArmThatHasEndedWhenItsGatewayGetsAnotherEndpoint() {
+        northsRadio.endpoint = 1;
+        driveFor(3_600);
+        cluster.await(cluster.registry().put(sensor.withReports(false)));
+        driveFor(1_200);
+        int before = abandonedArms();
+
+        northsRadio.endpoint = 3;
+        restart("north", northsRadio);
+        cluster.await(cluster.registry().put(sensor));
+        driveFor(3_600);
+
+        assertThat(north.arm.getEdgesList()).containsExactly(4.5);
+        assertThat(abandonedArms()).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No record says that none was sent: journal/bugs/abandons-arm-of-silent-sensor.md",
+            withExceptions = AssertionError.class)
+    void shouldAbandonNoArmOfAGatewayThatNeverSentOne() {
+        List<Arm> sent = new ArrayList<>();
+        Radio silent = new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return true;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                done.accept(Reply.NONE);
+            }
+
+            @Override
+            public void transmit(String id, long seq, Arm arm, Consumer<Reply> done) {
+                sent.add(arm);
+                done.accept(Reply.NONE);
+            }
+        };
+        restart("north", silent);
+        restart("south", silent);
+        driveFor(3_600);
+        sent.clear();
+        moveSouth(-0.12);
+        cluster.sim.runUntil(() -> sent.size() == 3, Duration.ofHours(2));
+        cluster.runSeconds(20);
+        assertThat(sent).isNotEmpty().allMatch(arm -> arm.getEdgesCount() == 0);
+        sensor = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12).withReports(true);
+        cluster.await(cluster.registry().put(sensor));
+        driveFor(7_200);
+
+        assertThat(abandonedArms()).isEqualTo(1);
     }
 
     @Test
@@ -166,6 +241,10 @@ class FormerGatewayTest {
 
         assertThat(south.arm.getEdgesList()).containsExactly(4.5);
         assertThatNoHourHasOver(25);
+    }
+
+    private int abandonedArms() {
+        return cluster.listAll().getFirst().liabilities().abandonedArms();
     }
 
     private void moveSouth(double lon) {

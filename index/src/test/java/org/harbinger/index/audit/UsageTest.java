@@ -2,12 +2,15 @@ package org.harbinger.index.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageTest {
     private final TestCluster cluster = new TestCluster(1, 3);
@@ -56,6 +59,28 @@ class UsageTest {
         cluster.machine("s2").crash();
 
         assertThat(usage().isComplete()).isFalse();
+    }
+
+    /** No server can tell whether a gateway died just before it transmitted, or just after. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCountAProbeWhoseOutcomeIsLostAsTheLedgerDoes(boolean transmitted) {
+        Sensor dock = docks.getFirst();
+        cluster.demand(dock);
+        cluster.runSeconds(10);
+        long before = transmissions();
+        if (transmitted) {
+            var _ = cluster.startSearch("s0", TestCluster.verifying(dock));
+            cluster.sim.runUntil(() -> transmissions() > before, Duration.ofSeconds(5));
+        } else {
+            cluster.gateway(dock.gateway()).pause();
+            cluster.demand(dock);
+        }
+        cluster.gateway(dock.gateway()).crash();
+        cluster.startGateway(dock.gateway());
+        cluster.runSeconds(20);
+
+        assertThat(total(Figure.GATEWAY_CONTACTS) - transmissions()).isEqualTo(transmitted ? 0 : 1);
     }
 
     private long transmissions() {

@@ -1,14 +1,14 @@
 package org.harbinger.index.budget;
 
-import java.util.function.BiConsumer;
-import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard whose sensors all wait for their budgets has nothing to commit. Its leaders come and go meanwhile. */
 @Tag("fast")

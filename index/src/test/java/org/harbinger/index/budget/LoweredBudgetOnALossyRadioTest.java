@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
@@ -37,6 +38,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
     private final Map<String, Dock> docks = new LinkedHashMap<>();
     private Listener listener;
     private boolean keepsReports = true;
+    private String laterKind = TestCluster.KIND;
     private Runnable meanwhile = () -> {};
 
     private final class Dock {
@@ -60,7 +62,11 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         }
 
         Sensor with(int readsPerHour) {
-            return new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, readsPerHour, false).withReports(true);
+            return with(TestCluster.KIND, readsPerHour);
+        }
+
+        Sensor with(String kind, int readsPerHour) {
+            return new Sensor(id, kind, "north", lat, -0.12, "", 0, readsPerHour, false).withReports(true);
         }
 
         void reportAfter(int millis) {
@@ -137,6 +143,18 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
                                     one.stay()))
                             .toList());
         };
+
+        lowerBudgets(Duration.ZERO);
+
+        assertBudgetsAreKept();
+    }
+
+    /** A report that is made before the gateway hears of the move goes to the former shard, which cannot pay for it. */
+    @Test
+    void shouldKeepThemThroughAMoveToAnotherShardJustBeforeAReport() {
+        addDocks(6, 30, newsMillis -> newsMillis > 1);
+        addDocks(11, 30, newsMillis -> newsMillis == 1);
+        laterKind = "air-monitor";
 
         lowerBudgets(Duration.ZERO);
 
@@ -231,7 +249,7 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
         }
         cluster.await(cluster.registry()
                 .putAll(docks.values().stream()
-                        .map(dock -> dock.with(dock.budget).withReports(keepsReports))
+                        .map(dock -> dock.with(laterKind, dock.budget).withReports(keepsReports))
                         .toList()));
         for (Dock dock : docks.values()) {
             dock.contactMillis.clear();
@@ -239,8 +257,13 @@ class LoweredBudgetOnALossyRadioTest implements Radio {
             dock.reportAfter(dock.newsMillis);
         }
         meanwhile.run();
+        Query near = TestCluster.nearby();
         for (int step = 0; step < 2 * 120; step++) {
-            cluster.search("s0", TestCluster.nearby().withThresholds(1, 0).withWaitMillis(500));
+            cluster.search(
+                    "s0",
+                    Query.of(laterKind, near.area(), near.range(), near.mode())
+                            .withThresholds(1, 0)
+                            .withWaitMillis(500));
             cluster.runSeconds(30);
         }
     }

@@ -1,18 +1,18 @@
 package org.harbinger.index.budget;
 
-import org.harbinger.index.shard.ShardMachine;
-import org.harbinger.index.ShardReplicas;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An app verifies a sensor all the time. Whatever follows an answer, the next read waits five seconds, and little longer. */
 class RestAfterAnAnswerTest {

@@ -1,19 +1,19 @@
 package org.harbinger.index.recovery;
 
-import org.harbinger.index.metadata.Topology;
-import java.util.stream.Stream;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.StrandedGroups;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 
