@@ -30,9 +30,6 @@ public final class DeviceRadio implements Radio, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(DeviceRadio.class);
 
-    /** HTTP reaches no arm that a device took over CoAP, whose endpoints are odd. */
-    private static final long HTTP_ENDPOINT = 2;
-
     /** For a thread to start and a connection to open. With only slow devices, it leaves the two thirds of the rate that shards plan for. */
     private static final long SEND_DELAY_MILLIS = 500;
 
@@ -137,7 +134,8 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     public void transmit(String sensor, long seq, Arm arm, Consumer<Reply> done) {
         start(sensor, devices, done, (device, sentMillis) -> {
             if (!device.isCoap()) {
-                endpoints.put(sensor, HTTP_ENDPOINT);
+                // HTTP reaches no arm that a device took over CoAP, whose endpoints are odd.
+                endpoints.put(sensor, ENDPOINT_WITHOUT_ARMS);
                 return replyIn(device, http.ask(device, patience), sentMillis).with(Hold.REFUSED);
             }
             CoapLink.Armed armed =

@@ -9,6 +9,9 @@ import org.harbinger.protocol.wire.Result;
 
 /** How a {@link Relay} reaches its sensors. The relay calls it on its own loop, so no method may block. */
 public interface Radio {
+    /** The {@link #endpoint} of a way to a sensor that can carry no arm, such as HTTP. */
+    long ENDPOINT_WITHOUT_ARMS = 2;
+
     /** Whether there is such a sensor. This must not contact it. */
     boolean reaches(String sensor);
 

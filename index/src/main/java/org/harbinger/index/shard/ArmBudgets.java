@@ -12,6 +12,7 @@ import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
+import org.harbinger.protocol.Radio;
 
 /**
  * Decides when a sensor's budget is split between reads and an arm.
@@ -27,9 +28,6 @@ import org.harbinger.index.shard.wire.OpenCharge;
 public final class ArmBudgets {
     /** An unwanted arm is worth this many probes. */
     public static final int MOST_TRIES = 3;
-
-    /** The endpoint of a way to the sensor that can carry no arm, such as HTTP. */
-    private static final long NO_ARMS = 2;
 
     private ArmBudgets() {}
 
@@ -107,7 +105,7 @@ public final class ArmBudgets {
             abandon(state, slot);
         }
         if (close.getEndpoint() != 0
-                && close.getEndpoint() != NO_ARMS
+                && close.getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS
                 && before.unseen().isUncounted()) {
             allowForUnseenArm(state, slot, charge);
         } else if (close.getEndpoint() != 0 && before.unseen() == UnseenArm.DUE) {
@@ -152,8 +150,8 @@ public final class ArmBudgets {
         if (close.getEndpoint() == 0) {
             return state.saferRules && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
         }
-        if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == NO_ARMS) {
-            return close.getEndpoint() != NO_ARMS;
+        if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == Radio.ENDPOINT_WITHOUT_ARMS) {
+            return close.getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS;
         }
         if (arm.unplacedBoot() != 0) {
             return arm.unplacedBoot() != charge.getBootId() || !close.getOnlyEndpoint();
