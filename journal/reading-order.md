@@ -64,7 +64,7 @@ So the fixes take effect when the upgrade is finalized.
 If the observations are 40 s apart it must be the latest. In half of the histories a restart, a small move, a fault code, a smaller capacity, a removal, a clock's step, a recovery or a restore comes in between.
 
 The burn's check of saved pushes allowed 16 s, ten of them because a report's early date could replace a later push's. It now allows 6 s. It also compares the value that is shown for a push's time, and refuses a verified value that a saved push has contradicted.
-While a push waits behind an arm, no row shows its value, so the burn checks only its age then. `TrueOrderTest` checks that value.
+While a push waits behind an arm, no row shows its value, so the burn looks that up in the sensor's model.
 
 ## Cost
 
@@ -83,7 +83,7 @@ A sensor that both pushes and reports pays more. A push of another value in the 
 
 ## Limits
 
-- A leader's error is allowed for [as far as the other servers show it](bugs/fast-leader-drops-push.md).
+- A leader's error is allowed for [as far as the other servers show it](bugs/fast-leader-drops-push.md), or [most gateways](gateways-as-witnesses.md).
 - A removed history [still rules out what ends before it](bugs/removed-history-blocks-correction.md).
 - A push's time is believed. A device whose clock is wrong can have its push put on the wrong side of a read.
 - A cluster whose time was behind, and steps forward, widens the intervals that it gave meanwhile [only if a gateway witnesses the step](bugs/push-after-step-forward.md).

@@ -20,10 +20,9 @@
 
 **Tests.** Fourteen cases of `GatewayAsWitnessTest` that were expected to fail, and its `shouldGiveNoAgeByAGuessThatGatewaysContradict`.
 
-**What no rule can reach.** Two cases there are still expected to fail.
+**Left.** Four cases there are expected to fail. In each, the cluster gets the same messages as in a case with true servers.
 
-- If the gateways are wrong alike, or too few are right to outvote the servers, the cluster gets the same messages as it would from a later push under true clocks.
-- If the servers guess a time that is behind, and no gateway answers, they see what a shorter power cut would show.
-
-**Left.** While the servers are over 5 s behind, a delayed push disputes a read only if it arrives once the read's time by the gateways is within 5 s. One that arrives sooner looks like a prompt push by the servers' own clock, and replaces the read.
-Disputing those too would blind every such sensor of a lone server whose gateway is ahead.
+- The gateways are wrong alike. A later push under true clocks looks the same.
+- Only one gateway shows the error, or the error is over 10 minutes. Believing such gateways [was tried, and undone](../gateways-as-witnesses.md#options): a wrong gateway is far commoner than wrong servers, and blinded their sensors.
+- The servers are over 5 s behind, and a delayed push arrives more than 5 s before the read's time by the gateways. It looks like a prompt push beside gateways that are ahead. For the same reason a second delayed push is believed, and under servers that are far ahead so is a report or stored sample that arrives after a push.
+- The servers guess a time that is behind, and no gateway answers. A shorter power cut looks the same.

@@ -9,6 +9,8 @@ import org.harbinger.index.shard.wire.Contacts;
 import org.harbinger.index.shard.wire.GatewayClock;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Report;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tells a leader when its shard's dates would make evidence too young: they are from a clock that was ahead, another server's or its
@@ -17,6 +19,8 @@ import org.harbinger.protocol.wire.Report;
  * <p>Where no server can see the error, gateways may: see {@link StepWitnesses} and {@link WallWitnesses}.
  */
 final class DateWatch implements StepWitnesses.Steps {
+    private static final Logger LOG = LoggerFactory.getLogger(DateWatch.class);
+
     /** More than civil time slews between two looks. */
     private static final long SLEW_MILLIS = 10;
 
@@ -29,7 +33,7 @@ final class DateWatch implements StepWitnesses.Steps {
     private final ServerClock clock;
     private final GatewayLinks links;
     private final StepWitnesses steps;
-    private final WallWitnesses walls = new WallWitnesses();
+    private final WallWitnesses walls;
     /** The furthest that civil time has led the monotonic clock while it dated words, less what it may have slewed since. */
     private long datedLeadMillis = Long.MIN_VALUE;
 
@@ -60,8 +64,8 @@ final class DateWatch implements StepWitnesses.Steps {
         this.inheritedMillis = Misdating.latestMillis(state);
         boolean justStarted = clock.monotonicNanos() - state.heldSinceNanos() < JUST_STARTED_NANOS;
         this.steps = new StepWitnesses(clock, state.time(), justStarted, this);
-        // Before cluster version 9, the log has neither the time nor the gateways' lead.
-        this.mayHaveRebooted = justStarted && state.time().getWallMs() != 0;
+        this.walls = new WallWitnesses(state.time().getGatewayClocksList());
+        this.mayHaveRebooted = justStarted;
         this.gatewaysAheadMillis = state.time().getClockError().getGatewaysAheadMs();
         this.offeredAheadMillis = gatewaysAheadMillis;
         this.lastLeadMillis = leadMillis();
@@ -99,8 +103,11 @@ final class DateWatch implements StepWitnesses.Steps {
                 .setWallMs(askedMillis)
                 .setHeardMs(arrivedMillis)
                 .build();
-        steps.hear(reading);
-        if (walls.hear(reading, report.getWallMs(), monotonicMillis())) {
+        boolean isNew = walls.hear(reading, report.getWallMs(), monotonicMillis());
+        steps.hear(reading.toBuilder()
+                .setWallAgreed(walls.agrees(report.getGateway()))
+                .build());
+        if (isNew) {
             weighWalls();
         }
     }
@@ -108,20 +115,25 @@ final class DateWatch implements StepWitnesses.Steps {
     /** Takes the gateways' lead. If they dissent, more of them are asked first. */
     private void weighWalls() {
         long nowMillis = monotonicMillis();
-        if (walls.dissent(nowMillis) && !links.consultBystanders(nowMillis)) {
+        if (!walls.hasAny(nowMillis) || (walls.dissent() && !links.consultBystanders(nowMillis))) {
             return;
         }
-        walls.aheadMillis(clock.isUpheld(), nowMillis).ifPresent(aheadMillis -> {
-            long risenMillis = aheadMillis - gatewaysAheadMillis;
-            if (mayHaveRebooted && clock.isUnproven() && !steps.isSettled() && risenMillis > EvidenceAge.SKEW_MILLIS) {
-                steps.forget();
-                back(false);
-            } else if (gatewaysAheadMillis > EvidenceAge.SKEW_MILLIS && risenMillis < -LEAP_MILLIS) {
-                forward(gatewaysAheadMillis + LEAP_MILLIS);
-            }
-            mayHaveRebooted = false;
-            gatewaysAheadMillis = aheadMillis;
-        });
+        long aheadMillis = walls.aheadMillis();
+        if (mayHaveRebooted && clock.isUnproven() && !steps.isSettled() && walls.haveGained()) {
+            steps.forget();
+            back(false);
+        } else if (gatewaysAheadMillis > EvidenceAge.SKEW_MILLIS && aheadMillis < gatewaysAheadMillis - LEAP_MILLIS) {
+            forward(gatewaysAheadMillis + LEAP_MILLIS);
+        }
+        if (Math.abs(aheadMillis) > LEAP_MILLIS && Math.abs(aheadMillis - gatewaysAheadMillis) > LEAP_MILLIS) {
+            LOG.warn(
+                    "Most gateways' clocks are {} s {} this server's, so pushes near a read may leave their sensors unchecked."
+                            + " Check NTP on each server and gateway.",
+                    Math.abs(aheadMillis) / 1000,
+                    aheadMillis > 0 ? "ahead of" : "behind");
+        }
+        mayHaveRebooted = false;
+        gatewaysAheadMillis = aheadMillis;
     }
 
     @Override

@@ -24,6 +24,9 @@ final class StepWitnesses {
     /** Drift hides a step of 0.2 s from a reading of this age. */
     private static final long LOG_PERIOD_MILLIS = 60_000;
 
+    /** A clock that is being put right may run this much too fast. A server that has kept time itself allows for that. */
+    private static final double FASTEST_SLEW = 0.1;
+
     /** Hears of each step once. */
     interface Steps {
         void back(boolean small);
@@ -105,7 +108,8 @@ final class StepWitnesses {
     private boolean findsStepBack(GatewayClock before, GatewayClock now) {
         // What a gateway takes for its own suspend may be a step of its wall clock.
         double awakeMillis = awakeMillis(now) - awakeMillis(before);
-        double leastMillis = awakeMillis * (1 - Transit.DRIFT) - (double) (now.getHeardMs() - before.getWallMs());
+        double drift = clock.hasKeptTimeFor(awakeMillis) ? FASTEST_SLEW : Transit.DRIFT;
+        double leastMillis = awakeMillis * (1 - drift) - (double) (now.getHeardMs() - before.getWallMs());
         double mostMillis = (countedMillis(now) - countedMillis(before)) * (1 + Transit.DRIFT)
                 - (double) (now.getWallMs() - before.getHeardMs());
         boolean small = mostMillis <= EvidenceAge.SKEW_MILLIS;

@@ -121,9 +121,14 @@ final class ReadingOrder {
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
     }
 
-    /** The same, where the push came first and the answer or report seems to follow it. */
+    /**
+     * The same, where the push came first and the answer or report seems to follow it. The gateways' doubt counts only for a read that
+     * the push raced, or gateways that are wrong would dispute every stored sample and report.
+     */
     private static boolean mayPrecedeLastPush(ShardState state, int slot, Observation seen, NewestObservation known) {
-        long aheadMillis = mayBeAheadMillis(state);
+        long aheadMillis = seen.source() == Source.MEASURED_ON_REQUEST
+                ? mayBeAheadMillis(state)
+                : state.time.getClockError().getGuessedAheadMs();
         return aheadMillis > 0
                 && seen.source().hasNumber()
                 && (known.source() == Source.PUSHED || known.source() == Source.MIXED)
@@ -140,14 +145,14 @@ final class ReadingOrder {
 
     /**
      * Whether a push is earlier than a read or report by the gateways' time, which is far ahead of the cluster's. That counts only once
-     * the read's time by their clocks is near, or each push by the cluster's own time would be disputed meanwhile.
+     * the read's time by their clocks is near, or each push by the cluster's own time would be disputed meanwhile. For the same reason, only one push disputes each read.
      */
     private static boolean mayPrecedeByGateways(ShardState state, Observation seen, NewestObservation known) {
         long leadMillis = state.time.getClockError().getGatewaysAheadMs();
         long latestMillis = known.when().latestMillis() + leadMillis;
         return leadMillis > EvidenceAge.SKEW_MILLIS
                 && seen.source() == Source.PUSHED
-                && (known.source().hasNumber() || known.source() == Source.MIXED)
+                && known.source().hasNumber()
                 && known.when().isDated()
                 && latestMillis <= seen.heardMillis() + EvidenceAge.SKEW_MILLIS
                 && seen.when().earliestMillis() < latestMillis;

@@ -58,6 +58,7 @@ public final class ServerClock implements Clock {
     private final CarriedTime carried;
     private final SavedStanding savedStanding;
     private final SuspendWatch suspends;
+    private final long startedMillis;
     private volatile Judged judged;
     private volatile OptionalLong lostTrackNanos = OptionalLong.empty();
     private volatile long lostTracks;
@@ -89,6 +90,7 @@ public final class ServerClock implements Clock {
 
     public ServerClock(Host host, Rpc rpc) {
         this.system = host.clock();
+        this.startedMillis = monotonicMillis();
         this.loop = host.networkLoop();
         this.witnesses = new Witnesses(rpc, loop, this::monotonicMillis, host.newRandom());
         this.steady = new SteadyClock(system);
@@ -149,14 +151,16 @@ public final class ServerClock implements Clock {
         return disputed || !(compared || firstAnswerAgreed);
     }
 
-    /** Whether a majority of several servers keeps its time. */
-    public boolean isUpheld() {
-        return judged.time.confirmed();
+    /** Whether it goes by its own time, and has counted that without a reboot or a leap for so long, or since before its start. */
+    public boolean hasKeptTimeFor(double millis) {
+        return (carried.isUnbroken() || (double) (monotonicMillis() - startedMillis) > millis)
+                && sleptMillis() < Agreement.APART_MILLIS
+                && Agreement.isNear(leadOf(steady), judged.time.lead());
     }
 
     /** Whether its time rests on wall clocks that have been through a reboot, and no majority of several servers keeps it. */
     public boolean isUnproven() {
-        return !isUpheld() && !carried.isUnbroken();
+        return !judged.time.confirmed() && !carried.isUnbroken();
     }
 
     /** The last one that this process has seen. */

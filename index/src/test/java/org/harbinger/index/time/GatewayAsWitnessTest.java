@@ -9,6 +9,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -221,7 +222,11 @@ class GatewayAsWitnessTest {
         "3, -3600000, false",
         "3, 4000, false",
         "1, -3600000, true",
-        "1, 4000, true"
+        "1, 4000, true",
+        "1, 4000, false",
+        "1, -4000, false",
+        "1, 8000, false",
+        "1, -86400000, false"
     })
     void shouldLetNoSingleGatewayCastDoubt(int servers, int aheadMillis, boolean anotherAnswers) {
         start(servers, 0);
@@ -253,6 +258,91 @@ class GatewayAsWitnessTest {
         reboot(60, 0);
 
         assertThat(List.of(hasAge(DOCK), hasAge(UNREAD))).containsOnly(true);
+    }
+
+    @Test
+    void shouldKeepDatesThroughARebootBesideAGatewayThatWasAlwaysAhead() {
+        cluster = new TestCluster(1, 1);
+        cluster.gateway("south").crash();
+        rebootGateway("north", 60_000);
+        cluster.await(cluster.registry().put(DOCK));
+        cluster.runSeconds(5);
+        read();
+        rebootGateway("north", 0);
+
+        reboot(60, 0);
+
+        assertThat(hasAge(DOCK)).isTrue();
+    }
+
+    @Test
+    void shouldTakeSteadyPushesThoughAllGatewaysAreAhead() {
+        startWithAllGatewaysOff(13_000);
+        read();
+
+        for (int value = 20; value < 23; value++) {
+            cluster.runSeconds(10);
+            push(DOCK, value, cluster.sim.nowMillis());
+        }
+
+        assertThat(value()).isEqualTo(22);
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-300_000, -86_400_000})
+    void shouldTakeAStoredSampleAfterAPushThoughAllGatewaysAreBehind(int aheadMillis) {
+        startWithAllGatewaysOff(aheadMillis);
+        push(DOCK, 0, cluster.sim.nowMillis() - 120_000);
+        cluster.reply = Reply.aged(12, 1_000);
+
+        cluster.demand(DOCK);
+
+        assertThat(value()).isEqualTo(12);
+    }
+
+    /** Those of 0.3.0 give none. */
+    @Test
+    void shouldForgetALeadOnceTheGatewaysGiveNoTime() {
+        startWithAllGatewaysOff(-300_000);
+        TestCluster.GATEWAYS.forEach(id -> rebootGateway(id, -2 * cluster.sim.nowMillis()));
+        cluster.runSeconds(15);
+        long beforeMillis = cluster.sim.nowMillis();
+        read();
+
+        push(DOCK, 0, beforeMillis - 3_000);
+
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.VERIFIED_MATCH);
+    }
+
+    @Test
+    @ExpectedToFail(value = "true servers see the same beside one wrong gateway", withExceptions = AssertionError.class)
+    void shouldLetNoEarlierPushReplaceAReadIfOnlyOneGatewayShowsTheError() {
+        cluster = new TestCluster(1, 1);
+        cluster.gateway("south").crash();
+        reboot(0, -1_900);
+        cluster.await(cluster.registry().put(DOCK));
+
+        assertReadOutlastsEarlierPush();
+    }
+
+    @Test
+    @ExpectedToFail(value = "true servers see the same beside wrong gateways", withExceptions = AssertionError.class)
+    void shouldLetNoEarlierPushReplaceAReadSoonAfterItUnderAClockThatIsFarBehind() {
+        start(1, -120_000);
+        long takenMillis = cluster.sim.nowMillis() - 60_000;
+        read();
+        cluster.runSeconds(61);
+
+        push(DOCK, 0, takenMillis);
+
+        assertThat(value()).isEqualTo(7);
+    }
+
+    private void startWithAllGatewaysOff(int aheadMillis) {
+        start(1, 0);
+        TestCluster.GATEWAYS.forEach(id -> rebootGateway(id, aheadMillis));
+        cluster.runSeconds(15);
     }
 
     /** Requests and reports wait in sockets meanwhile. Every clock is true. */
