@@ -6,7 +6,7 @@
 | A backup lacks an arm's boot and the places of small moves. | The simulation, and a real file | [Fixed](bugs/backup-lacks-boot-and-small-moves.md) |
 | A kind's model is restored in another unit. | Two real servers | [Fixed](bugs/restore-takes-kind-model-in-other-unit.md) |
 | A kind's model is judged by its first shard. | The simulation | [Fixed](bugs/kind-model-from-first-shard.md) |
-| A server is wiped during `create`. | The simulation | [Reproduced, and open](bugs/wiped-during-creation.md) |
+| A server is wiped during `create`. | The simulation | [Fixed](bugs/wiped-during-creation.md) |
 | A new key's secret is lost if no reply confirms it. | A proxy that loses the reply and refuses the repeat | [Fixed](bugs/key-secret-lost-with-reply.md) |
 | `replace-token` fails though it worked, if its reply never comes. | Only read | Unchanged. The outcome is unknown then. The token is in its file first, and the command has said to keep both. |
 | `restore` counted 200,000 of 202,100. | A proxy that loses a batch's reply | Reproduced: the repeat finds the sensors there, and nothing is lost. The command now accounts for the rest (`InterruptedRestoreTest`). |

@@ -26,6 +26,7 @@ OLD_RELEASES = {
     "bridge_redates_held_uplink_in_upgrade": "6146ec24",
     "gbfs_correction_lost_after_finalize": "6146ec24",
     "recovery_after_missed_finalize_splits_cluster": "6146ec24",
+    "going_back_forgets_recovery": "6146ec24",
     "replaced_token_takes_upgraded_cluster": "6146ec24",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",
     "closed_dock_matches_after_restore_before_finalize": "6146ec24",

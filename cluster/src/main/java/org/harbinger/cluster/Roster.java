@@ -97,6 +97,9 @@ public interface Roster {
     /** Keeps what a recovery of the metadata rested on, where the cluster version lets it add no fork to the history. */
     void noteUnnamedRecovery(Fork recovery);
 
+    /** The last of those that this server knows of, oldest first. */
+    List<Fork> unnamedRecoveries();
+
     /** Takes the metadata's record of who holds these names, unless a later holder has been heard. */
     void learn(Collection<Holder> holders);
 

@@ -374,6 +374,11 @@ public final class PeerAuthenticator implements Roster {
     }
 
     @Override
+    public List<Fork> unnamedRecoveries() {
+        return identity.unnamedRecoveries();
+    }
+
+    @Override
     public void learn(Collection<Holder> holders) {
         for (Holder holder : holders) {
             if (holder.server().equals(name)) {

@@ -23,6 +23,16 @@ public final class Forks {
         return Futures.parse(History.parser(), cluster.getHistory());
     }
 
+    public static List<Fork> unnamedIn(ClusterEntry cluster) {
+        return Futures.parse(History.parser(), cluster.getUnnamedRecoveries()).getForksList();
+    }
+
+    public static ClusterEntry.Builder withUnnamed(ClusterEntry cluster, List<Fork> recoveries) {
+        return cluster.toBuilder()
+                .setUnnamedRecoveries(
+                        History.newBuilder().addAllForks(recoveries).build().toByteString());
+    }
+
     /** Whether no second voter has been noted since the cluster was created, or since its metadata was last forced. */
     public static boolean lackSecondVoter(ClusterEntry cluster) {
         return cluster.getHistory().isEmpty() || endInRecovery(cluster);

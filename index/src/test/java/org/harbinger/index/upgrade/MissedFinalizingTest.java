@@ -2,10 +2,13 @@ package org.harbinger.index.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
+import org.harbinger.api.Gateway;
 import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.Site;
@@ -199,6 +202,42 @@ class MissedFinalizingTest {
         site.runSeconds(60);
 
         assertWhole(site.boxes);
+    }
+
+    /** Release 0.3.0 drops the record from that file too, whenever it writes it. */
+    @Test
+    void shouldWriteThemOffThoughTheSurvivorHasLostItsServerFileAndItsLogHasMovedOn() throws IOException {
+        finalizeUpgrade();
+        others.forEach(box -> box.machine.pause());
+        recover();
+        site.runSeconds(5);
+        List<String> before = snapshotsOfMetadata();
+        for (int turn = 0; before.containsAll(snapshotsOfMetadata()); turn++) {
+            assertThat(turn).isLessThan(100);
+            int readsPerSecond = turn + 1;
+            site.await(away.node
+                    .admin()
+                    .putGateways(IntStream.range(0, 2_000)
+                            .mapToObj(n ->
+                                    new Gateway("gateway-%040d".formatted(n), "g" + n + ":1", readsPerSecond, true))
+                            .toList()));
+        }
+        site.runSeconds(5);
+        away.machine.crash();
+        away.machine.boot().disk().delete("server");
+        start(away);
+
+        others.forEach(this::start);
+        site.runSeconds(60);
+
+        assertThat(others)
+                .allMatch(box -> box.node.topology().operatorTokenHash().equals("recovered"));
+    }
+
+    private List<String> snapshotsOfMetadata() throws IOException {
+        return away.host.disk().list().stream()
+                .filter(file -> file.startsWith("snapshot-1-"))
+                .toList();
     }
 
     private void recover() {
