@@ -17,6 +17,7 @@ import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The product's defaults, on a small city of generated traces that they were never tuned on. */
 class SavingTest {
@@ -84,6 +85,21 @@ class SavingTest {
                 .as(gates.describe())
                 .containsEntry("quality", true)
                 .containsEntry("abstaining", true);
+    }
+
+    /** One town can pass by luck, so each of several must. */
+    @Test
+    @ExpectedToFail(
+            value = "the controller's margin is too thin for eight hours of a small town",
+            withExceptions = AssertionError.class)
+    void everyGatePassesInOtherTownsToo() {
+        for (long seed = 8; seed <= 14; seed++) {
+            World day = World.load(CALM.scenario().overridden(seed, "8h"), null);
+            ModelCache models = new ModelCache(day, Timeline.virtual(day.scenario()), Fitter.Effort.QUICK, null);
+            Gates gates = Gates.of(run(day, models).score(), poll(day, models));
+
+            assertThat(gates.passes()).as(gates.describe()).doesNotContainValue(false);
+        }
     }
 
     @Test
