@@ -18,7 +18,7 @@ These were reasoned, and only the last was built.
 
 `UnseenArm` is that record. It follows the sensor through moves, splits and removal, like the rest of its arm's origin. Every path calls `UnseenArms`. A forced shard always doubts its arms, and all other paths do so once for each sensor.
 A sensor that reports has one arm abandoned. Any other keeps back only what the limit of 30 needs, and only once its gateway has named an endpoint for it, so [HTTP devices pay nothing](bugs/restore-takes-reads-of-http-device.md).
-A backup's arm is news only to a sensor that has not yet counted an unseen one. All this applies from cluster version 9.
+A backup's arm is news only to a sensor that has not yet counted an unseen one. All this applies from cluster version 9, and [finalizing makes up for earlier losses](bugs/restore-before-finalize-forgets-arm.md).
 
 ## What it cost
 

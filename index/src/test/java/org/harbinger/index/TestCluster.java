@@ -19,12 +19,14 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.admin.ClusterStatus;
@@ -69,6 +71,9 @@ public final class TestCluster {
 
     /** What each server keeps beside its credentials. */
     public final Map<String, ClusterGeneration> marks = new HashMap<>();
+
+    /** The cluster versions of the servers that start from now on. */
+    public VersionRange speaks = ClusterVersion.SPOKEN;
 
     public record Transmission(long nanos, long seq) {}
 
@@ -137,12 +142,13 @@ public final class TestCluster {
                         host,
                         new NodeConfig(name, name + ":1", "", "http://" + name, addresses, markOf(name)),
                         usual -> new ClusterConfig(
-                                usual.clusterId(),
-                                name,
-                                usual.address(),
-                                16 << 10,
-                                64 << 10,
-                                usual.copyBytesPerSecond())));
+                                        usual.clusterId(),
+                                        name,
+                                        usual.address(),
+                                        16 << 10,
+                                        64 << 10,
+                                        usual.copyBytesPerSecond())
+                                .speaking(speaks)));
     }
 
     private GenerationMark markOf(String name) {

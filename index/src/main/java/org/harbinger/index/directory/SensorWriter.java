@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
@@ -44,6 +45,7 @@ import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
 import org.harbinger.index.shard.ArmRows;
+import org.harbinger.index.shard.UnseenArms;
 import org.harbinger.index.shard.wire.Carried;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -543,10 +545,12 @@ final class SensorWriter {
         long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
         boolean historyLost = !own || metadata.topology().epoch() != 0;
         if (present == null) {
-            return Plan.of(
-                    found,
-                    saved.intent(found.row().getTombstone(), seqFloor, restoredMillis, historyLost),
-                    HeapRoom.LASTING);
+            Intent.Builder intent =
+                    saved.intent(found.row().getTombstone(), seqFloor, restoredMillis, historyLost).toBuilder();
+            if (historyLost && !assumptions.versions().has(ClusterVersion.SAFER_RULES)) {
+                UnseenArms.abandonAtOnce(intent.getSensorBuilder());
+            }
+            return Plan.of(found, intent.build(), HeapRoom.LASTING);
         }
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);

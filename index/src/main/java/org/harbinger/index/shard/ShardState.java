@@ -203,6 +203,7 @@ public final class ShardState {
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
         Restatements.noteEarlierPushes(this);
         UnrecordedMoves.note(this);
+        UnseenArms.assumeForEarlierLosses(this);
     }
 
     /** For a sensor whose readings came without their order. */

@@ -1,12 +1,15 @@
 package org.harbinger.index.shard;
 
+import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Origin;
 import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
+import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
+import org.harbinger.protocol.Radio;
 
 /**
  * Allows for one arm that any gateway may have sent in a history which this cluster lacks: the entries that a forced recovery lost,
@@ -19,6 +22,23 @@ public final class UnseenArms {
             .build();
 
     private UnseenArms() {}
+
+    /** The older rules recorded no loss of history, but each restore and forced recovery has left a floor of numbers. */
+    static void assumeForEarlierLosses(ShardState state) {
+        if (state.time.getSeqFloor() > 0) {
+            IntStream.range(0, state.table.slots())
+                    .filter(state.table::isLive)
+                    .forEach(slot -> assumeOnce(state, slot));
+        }
+    }
+
+    /** For a restore under the older rules, which ignore {@link #OWED}. A count of abandoned arms is all that they heed. */
+    public static void abandonAtOnce(Registration.Builder restored) {
+        Reporting.Builder reporting = restored.getCarriedBuilder().getReportingBuilder();
+        if (restored.getReports() && reporting.getOrigin().getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS) {
+            reporting.setAbandonedArms(reporting.getAbandonedArms() + 1);
+        }
+    }
 
     /** For news of a loss that may be repeated, as the steps of a restore are. */
     static void assumeOnce(ShardState state, int slot) {

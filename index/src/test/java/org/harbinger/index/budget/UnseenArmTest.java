@@ -2,14 +2,18 @@ package org.harbinger.index.budget;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.VersionRange;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.wire.Arm;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -82,6 +86,38 @@ class UnseenArmTest {
         NewCluster.restoreInto(cluster, List.of(), false);
 
         assertThatABusyHourLeavesRoom(PLAIN, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, false", "true, true, true", "true, false, false", "true, false, true", "false, true, true"
+    })
+    void theRestoreComesBeforeTheUpgradeIsFinalized(boolean reported, boolean finalizes, boolean olderBackup) {
+        start(1);
+        if (reported) {
+            arm(PLAIN, 1);
+        } else {
+            put(PLAIN);
+        }
+        List<BackedUp> saved = olderBackup
+                ? List.of(new BackedUp(PLAIN.withReports(reported), null, 0, false, ByteString.EMPTY))
+                : backup();
+        sendArmFrom(3);
+        int before = ClusterVersion.SAFER_RULES.number() - 1;
+        cluster.speaks = new VersionRange(before, before);
+        NewCluster.create(cluster);
+        cluster.speaks = ClusterVersion.SPOKEN;
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+        cluster.settle();
+
+        NewCluster.restoreInto(cluster, saved, false);
+        if (finalizes) {
+            cluster.await(cluster.node().upgrade().finalizeUpgrade());
+        }
+
+        runABusyHour(PLAIN);
+        assertThat(dock.reports).isEqualTo(1);
+        assertThat(dock.mostInAnHour()).isBetween(20L, 30L);
     }
 
     @Test
