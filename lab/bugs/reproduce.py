@@ -25,6 +25,7 @@ OLD_RELEASES = {
     "old_backup_drops_push_after_out_of_service": "6146ec24",
     "bridge_redates_held_uplink_in_upgrade": "6146ec24",
     "gbfs_correction_lost_after_finalize": "6146ec24",
+    "correction_lost_after_old_backup": "6146ec24",
     "recovery_after_missed_finalize_splits_cluster": "6146ec24",
     "going_back_forgets_recovery": "6146ec24",
     "replaced_token_takes_upgraded_cluster": "6146ec24",

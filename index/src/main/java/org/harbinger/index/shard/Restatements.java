@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
@@ -83,6 +85,16 @@ final class Restatements {
             }
             return PushFate.PUSH_FATE_KNOWN;
         }
+        boolean overtaken = asOfMillis < Math.abs(lastAsOfMillis);
+        if (overtaken && push.hasValue() && push.getTakenAtMs() > lastMillis) {
+            return takeInDoubt(state, slot, push, value, nowMillis);
+        }
+        if (overtaken && lastAsOfMillis < 0) {
+            if (known != null && differs && known.source() == Source.PUSHED) {
+                dispute(state, slot, known);
+            }
+            return PushFate.PUSH_FATE_KNOWN;
+        }
         if (asOfMillis <= lastAsOfMillis) {
             boolean isNewValue = push.hasValue() && push.getTakenAtMs() > lastMillis;
             return differs && !isNewValue ? PushFate.PUSH_FATE_KNOWN : null;
@@ -92,7 +104,7 @@ final class Restatements {
                 && Float.isNaN(known.value())
                 && (lastAsOfMillis <= UNKNOWN_SOURCE || known.source() != Source.PUSHED);
         state.uplinks.setAsOfMillis(
-                slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : Math.max(asOfMillis, -lastAsOfMillis));
+                slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
         if (known == null || !differs || push.getTakenAtMs() > lastMillis || asOfMillis < lastMillis) {
             return null;
         }
@@ -110,6 +122,19 @@ final class Restatements {
         }
         state.uplinks.setLastMillis(slot, lastMillis);
         dispute(state, slot, known);
+        return PushFate.PUSH_FATE_KNOWN;
+    }
+
+    /**
+     * Takes a new value that a later statement has overtaken. That statement lacked it, and would have left it in doubt. Any correction
+     * that came between the two will seem out of date.
+     */
+    private static PushFate takeInDoubt(ShardState state, int slot, Push push, double value, long nowMillis) {
+        state.uplinks.setAsOfMillis(slot, Math.abs(state.uplinks.asOfMillis(slot)));
+        state.locationEpochs.correct(slot, nowMillis);
+        if (Pushes.take(state, slot, push, value, nowMillis)) {
+            dispute(state, slot, requireNonNull(state.newest.get(slot)));
+        }
         return PushFate.PUSH_FATE_KNOWN;
     }
 

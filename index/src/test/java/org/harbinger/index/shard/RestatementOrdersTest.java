@@ -116,6 +116,28 @@ class RestatementOrdersTest {
     }
 
     @Test
+    void inNoOrderDoesAReopeningHideACorrection() {
+        Random random = new Random(1);
+        for (int story = 0; story < 200; story++) {
+            OneDock dock = new OneDock();
+            long millis = dock.nowMillis - 60_000;
+            List<Runnable> lines = new ArrayList<>(List.of(
+                    () -> new Line(9, millis, millis).sendTo(dock),
+                    () -> new Line(20, millis + 5_000, millis + 10_000).sendTo(dock),
+                    () -> new Line(0, millis + 5_000, millis + 20_000).sendTo(dock),
+                    () -> reopen(dock, Push.newBuilder(), millis + 30_000)));
+            for (int round = 0; round < 2; round++) {
+                Collections.shuffle(lines, random);
+                lines.forEach(Runnable::run);
+                assertThat(dock.evidence()).isIn("0", "unchecked");
+            }
+
+            new Line(0, millis + 5_000, millis + 40_000).sendTo(dock);
+            assertThat(dock.evidence()).isEqualTo("0");
+        }
+    }
+
+    @Test
     void aRefusedCountEndsAClosureAndNothingElse() {
         OneDock dock = new OneDock();
         long millis = dock.nowMillis - 60_000;
