@@ -103,8 +103,7 @@ final class Restatements {
                 && known != null
                 && Float.isNaN(known.value())
                 && (lastAsOfMillis <= UNKNOWN_SOURCE || known.source() != Source.PUSHED);
-        state.uplinks.setAsOfMillis(
-                slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
+        state.uplinks.setAsOfMillis(slot, prolongsAnothersClosure ? UNKNOWN_SOURCE : asOfMillis);
         if (known == null || !differs || push.getTakenAtMs() > lastMillis || asOfMillis < lastMillis) {
             return null;
         }
