@@ -30,6 +30,9 @@ final class Labels {
     /** In a hash, marks a number, which may as well be a measure, such as a signal's strength. */
     private static final int NO_LETTER = 2;
 
+    /** In a hash, marks a copy of the row's value. A column that nearly always has one is no label, but a channel may by chance. */
+    private static final int IS_VALUE = 4;
+
     /** These often name the quantity, but may also name a row or a place, so they count only if they differ within a sensor. */
     private static final Set<String> LIKELY_NAMES =
             Set.of("field", "key", "series", "topic", "measurement", "attribute", "signal");
@@ -66,9 +69,7 @@ final class Labels {
             String text = row.others().get(index);
             int position = layout.others().get(index);
             ColumnName name = layout.names().get(position);
-            if (!isWord(text, name)
-                    || text.equals(row.text(Column.VALUE))
-                    || layout.filters().containsKey(position)) {
+            if (!isWord(text, name) || layout.filters().containsKey(position)) {
                 continue;
             }
             if (columns.size() < MOST_COLUMNS && !columns.contains(name)) {
@@ -76,7 +77,8 @@ final class Labels {
             }
             int column = columns.indexOf(name);
             if (column >= 0) {
-                hashes[column] = text.hashCode() << 2
+                hashes[column] = text.hashCode() << 3
+                        | (text.equals(row.text(Column.VALUE)) ? IS_VALUE : 0)
                         | (text.chars().anyMatch(Character::isDigit) ? 0 : NO_DIGIT)
                         | (text.chars().anyMatch(Character::isLetter) ? 0 : NO_LETTER);
             }
@@ -93,8 +95,16 @@ final class Labels {
 
     void requireOneQuantity(String sensor, boolean hasTwoStates, int column, IntUnaryOperator labelOfRow, Rows rows) {
         Map<Integer, IntArrayList> byLabel = new LinkedHashMap<>();
+        boolean repeatsValue = rows.order
+                        .intStream()
+                        .map(labelOfRow)
+                        .filter(label -> label != 0 && (label & IS_VALUE) == 0)
+                        .count()
+                < LEAST_ROWS;
         for (int row : rows.order) {
-            byLabel.computeIfAbsent(labelOfRow.applyAsInt(row), _ -> new IntArrayList())
+            int label = labelOfRow.applyAsInt(row);
+            byLabel.computeIfAbsent(
+                            repeatsValue && (label & IS_VALUE) != 0 ? 0 : label & ~IS_VALUE, _ -> new IntArrayList())
                     .add(row);
             if (byLabel.size() > MOST_QUANTITIES) {
                 return;

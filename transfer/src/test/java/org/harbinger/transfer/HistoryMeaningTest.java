@@ -547,6 +547,15 @@ class HistoryMeaningTest {
         assertThat(desk.registry.models).hasSize(1);
     }
 
+    @Test
+    void aChannelsNumberCountsThoughSomeOfItsValuesEqualIt() throws IOException {
+        Desk desk = desk();
+        String file = "id,time,value,key\n" + rows(144, 600, n -> n * n % 5 + ",1")
+                + rows(144, 601, n -> (90 + n % 9) + ",2");
+
+        assertThatThrownBy(() -> desk.loadHistory(file)).hasMessageContaining("--where 'key=");
+    }
+
     private static String rows(int count, int gapSeconds, IntFunction<String> rest) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(n ->
