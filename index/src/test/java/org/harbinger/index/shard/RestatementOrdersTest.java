@@ -14,6 +14,7 @@ import org.harbinger.index.shard.wire.Push;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed's statements, mixed with what the sensor itself says. */
 class RestatementOrdersTest {
@@ -135,6 +136,18 @@ class RestatementOrdersTest {
             new Line(0, millis + 5_000, millis + 40_000).sendTo(dock);
             assertThat(dock.evidence()).isEqualTo("0");
         }
+    }
+
+    @Test
+    @ExpectedToFail("a refused line notes no as_of, since that would hide corrections of the value that goes on ageing")
+    void aRefusedCountMayOvertakeTheClosureThatItEnds() {
+        OneDock dock = new OneDock();
+        long millis = dock.nowMillis - 60_000;
+        new Line(12, millis, millis).sendTo(dock);
+        reopen(dock, Push.newBuilder().setValue(-1), millis + 30_000);
+        new Line(OUT, millis + 20_000, millis + 20_000).sendTo(dock);
+
+        assertThat(dock.evidence()).isNotEqualTo(OneDock.named(OUT));
     }
 
     @Test
