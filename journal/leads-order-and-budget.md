@@ -4,9 +4,14 @@
 |---|---|
 | A late answer backdates a small move. | It holds under cluster version 9: `ReadingOrderTest.aLateAnswerDoesNotBackdateASmallMove`. |
 | A leader can drop the entry that undates its shard. | True by the code, and not reproduced. `DateWatch` now keeps a finding until an entry has been proposed, and takes it back if that fails. It has no test of its own. |
-| Undating skips a sensor that is moving, or is being split off. | [Confirmed, and open](bugs/undating-skips-leavers.md) |
-| A step back hides part of a suspend. | [Confirmed, and open](bugs/errors-that-no-server-sees.md) |
+| Undating skips a sensor that is moving, or is being split off. | [Fixed](bugs/undating-skips-leavers.md) |
+| A step back hides part of a suspend. | [Fixed, if a gateway stayed up](bugs/errors-that-no-server-sees.md) |
 | A restart forgets a loss of track. | It held on a lone server whose machine stayed up, since the uptime shows the step: `ClockAcrossRestartTest.shouldNotForgetInARestartThatAStepBackHidASuspend`. Several servers, and systems without an uptime, were not run. |
+| A gateway starts with its clock behind. | [Fixed](bugs/gateway-clock-set-back.md#a-clock-that-is-behind-from-the-start) |
+| A CoAP message id recurs after a step of the gateway's clock. | [Confirmed, and open](bugs/coap-id-comes-round.md) |
+| A new leader takes a small step back for a great one. | [Fixed](bugs/small-step-taken-for-great.md) |
+| A push is saved during a read, after clocks were mended. | [Fixed](bugs/mended-clocks-drop-push-after-read.md) |
+| A removal after the restore of an old backup lets an older push count. | [Fixed](bugs/old-backup-reading-passes-for-history.md) |
 | A report under a given-up arm is dropped just after a push. | It holds: `ReadingOrderTest.aPassedReportFromJustAfterAPushIsNotDroppedInSilence`. |
 | A deleted gateway that is put again as paused is read through. | [Fixed](bugs/gateway-put-again-paused.md) |
 | A gateway that only pushed is not paused after a recovery. | [Fixed](bugs/first-address-not-paused.md) |
@@ -24,5 +29,3 @@
 ## Not run
 
 - A watch showed an older reading than a search of the same millisecond.
-- A gateway starts with its clock behind.
-- A CoAP message id recurs after a step of the gateway's clock.
