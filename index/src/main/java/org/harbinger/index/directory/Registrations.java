@@ -5,6 +5,7 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
@@ -46,8 +47,11 @@ final class Registrations {
                 .build();
     }
 
-    /** The start of a command that places sensors now. */
+    /** The start of a command that places sensors now. Its time dates their moves, so it must be retried while that is unknown. */
     static Place.Builder placing(ServerClock clock) {
+        if (clock.hasUnjudgedLeap()) {
+            throw RetryDeadline.notYet("this server's clock has leapt, and no other has told it the time");
+        }
         return Place.newBuilder().setAtMs(clock.middleMillis()).setNotesStays(true);
     }
 

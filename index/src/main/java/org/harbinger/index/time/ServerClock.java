@@ -130,7 +130,12 @@ public final class ServerClock implements Clock {
 
     /** Whether nothing may be dated yet. */
     public boolean isInDoubt() {
-        return waiting || doubtedMillis(judged) > 0;
+        return waiting || hasUnjudgedLeap();
+    }
+
+    /** Whether its time includes a suspend that may not have happened. That ends as soon as any other server answers. */
+    public boolean hasUnjudgedLeap() {
+        return doubtedMillis(judged) > 0;
     }
 
     /**

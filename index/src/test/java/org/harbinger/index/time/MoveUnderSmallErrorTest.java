@@ -53,6 +53,21 @@ class MoveUnderSmallErrorTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"-100", "-3000", "3000"})
+    void shouldNotDateAMoveByAClockThatHasJustLeapt(int stepMillis) {
+        cluster = new TestCluster(1, 3);
+        put("s0", "d", 51.5);
+        cluster.runSeconds(5);
+
+        cluster.machine("s0").clock().jump(Duration.ofMillis(stepMillis));
+        put("s0", "d", 51.6);
+        cluster.sim.runFor(Duration.ofMillis(500));
+
+        assertThat(isTaken("s1", PushedReading.of("d", 20, cluster.sim.nowMillis())))
+                .isTrue();
+    }
+
     @Test
     void shouldNotDateAMoveAheadByTheDelayOfOthersAnswers() {
         cluster = new TestCluster(1, 3);
