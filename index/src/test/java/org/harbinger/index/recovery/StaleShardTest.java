@@ -126,7 +126,7 @@ class StaleShardTest {
         List<String> partition = map.directoryGroups().getFirst().getMembersList();
         List<String> victims = partition.stream()
                 .filter(cluster.running()::contains)
-                .sorted(Comparator.comparing(server -> Stream.of(forcedKind, intactKind)
+                .sorted(Comparator.comparingLong(server -> Stream.of(forcedKind, intactKind)
                         .filter(kind -> map.shardAt(kind, 0).members().contains(server))
                         .count()))
                 .limit(partition.stream().filter(cluster.running()::contains).count() - 1)
