@@ -2,6 +2,8 @@ package org.harbinger.index.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -66,20 +68,37 @@ class UnequalServersTest {
 
     /**
      * A partition that moved as the cluster formed rests all through the load. It may then make one move between the large
-     * servers, which the load has left uneven.
+     * servers, which the load has left uneven. If that takes it from its leader, that server may get one other lead instead.
      */
     private static void assertNothingGoesBackAndForth(TestCluster cluster) {
         var loaded = List.copyOf(cluster.node().topology().groups());
         cluster.runSeconds(330);
         var rested = List.copyOf(cluster.node().topology().groups());
+        List<String> displaced = new ArrayList<>();
+        List<String> promoted = new ArrayList<>();
+        List<Long> moved = new ArrayList<>();
         assertThat(rested).zipSatisfy(loaded, (after, before) -> {
-            if (before.hasShard() || Balancer.isSameSet(after.getMembersList(), before.getMembersList())) {
-                assertThat(after).isEqualTo(before);
+            if (!before.hasShard() && !Balancer.isSameSet(after.getMembersList(), before.getMembersList())) {
+                moved.add(before.getId());
+                if (!after.getMembersList().contains(before.getWanted(0))) {
+                    displaced.add(before.getWanted(0));
+                }
+            } else if (!after.equals(before)) {
+                List<String> swapped = new ArrayList<>(before.getWantedList());
+                Collections.swap(swapped, 0, swapped.indexOf(after.getWanted(0)));
+                assertThat(after)
+                        .isEqualTo(before.toBuilder()
+                                .clearWanted()
+                                .addAllWanted(swapped)
+                                .build());
+                promoted.add(after.getWanted(0));
             }
             assertThat(after.getMembersList().contains(SMALL))
                     .as("whether the small server holds group %d", after.getId())
                     .isEqualTo(before.getMembersList().contains(SMALL));
         });
+        assertThat(moved).hasSizeLessThan(2);
+        assertThat(promoted).doesNotHaveDuplicates().allMatch(displaced::contains);
         cluster.runSeconds(330);
         assertThat(cluster.node().topology().groups()).containsExactlyElementsOf(rested);
     }
