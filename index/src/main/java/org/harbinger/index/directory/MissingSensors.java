@@ -7,6 +7,7 @@ import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Loss;
+import org.harbinger.index.metadata.wire.Repairs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,13 @@ record MissingSensors(Topology metadata) {
         return isNamed(row) || (loss().getUnnamed() && row.getEpoch() <= lastUnsure);
     }
 
+    /** A recovery marks a row before it records the loss, and perhaps before this server has heard that it runs. */
     private boolean isNamed(Row row) {
-        return metadata.cluster().getRepairs().hasLoss() && Reconciler.isMissing(row, loss().getSinceEpoch());
+        Repairs repairs = metadata.cluster().getRepairs();
+        long unrecordedSinceEpoch =
+                metadata.isRecovering() ? Math.max(1, repairs.getRecovery().getEpoch()) : metadata.epoch() + 1;
+        return Reconciler.isMissing(row, unrecordedSinceEpoch)
+                || (repairs.hasLoss() && Reconciler.isMissing(row, loss().getSinceEpoch()));
     }
 
     private boolean isRestoreUnderWay() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -50,6 +51,34 @@ class WriteIntoReplacedShardTest {
         assertThat(cluster.await(recovery))
                 .anyMatch(line -> line.startsWith("These sensors are missing")
                         && List.of(line.split("[:,] ", -1)).contains(moved.id()));
+    }
+
+    @Test
+    void shouldRefuseToRemoveALostSensorAtEveryMomentOfTheRecovery() {
+        List<Sensor> sensors = cluster.register(200);
+        cluster.settle();
+        Topology metadata = cluster.node().topology();
+        ShardRange doomed = metadata.shardsOf(KIND).stream()
+                .filter(shard ->
+                        shard.members().stream().noneMatch(metadata.membersOf(Topology.METADATA_GROUP)::contains))
+                .findFirst()
+                .orElseThrow();
+        String lost = first(sensors, group -> group == doomed.group()).id();
+        doomed.members().forEach(server -> cluster.machine(server).crash());
+        cluster.runSeconds(2);
+        CompletableFuture<List<String>> recovery = cluster.admin().forceRecovery(doomed.members());
+        assertThat(cluster.sim.runUntil(() -> hasReplaced(doomed), Duration.ofMinutes(1)))
+                .isTrue();
+
+        List<CompletableFuture<Boolean>> removals = new ArrayList<>();
+        while (!recovery.isDone() && removals.size() < 2_000) {
+            removals.add(cluster.registry().delete(lost));
+            cluster.sim.runFor(Duration.ofMillis(5));
+        }
+        cluster.await(recovery);
+        cluster.runSeconds(40);
+
+        assertThat(removals).isNotEmpty().allMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     private boolean hasReplaced(ShardRange lost) {
