@@ -25,7 +25,7 @@ The table has the seconds of an average sensor, of 4,200.
 |---|--:|--:|---|
 | 10003587 | 2,287 | 2,147 | Passes |
 | 10003673 | 2,983 | 2,826 | Passes |
-| 10700024 | 2,466 | 2,388 | Fails, with 6.4 contacts a sensor-hour in place of 5.5 |
+| 10700024 | 2,466 | 2,388 | Fails |
 | 10880106 | 2,968 | 2,847 | Passes |
 | 19880053 | 2,616 | 2,439 | Passes |
 
@@ -38,6 +38,10 @@ In 10008512, and in the new seed 10990020, an armed sensor changed gateway, and 
 Its next probe was charged as a disk failed, and never reached it. That cost another 260 s, since no server could know that it was not sent.
 
 Both seeds pass with the same fix. The check's 780 s still allow for only 130 s after those 650, so another seed with such a lost probe may fail it.
+
+## New seeds
+
+Twenty new seeds ran with the reserve for [unseen arms](unseen-arms.md), and only 10990020 failed. After the fixes above, 21 more all passed.
 
 ## A server that was never found again
 

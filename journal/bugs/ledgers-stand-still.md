@@ -9,7 +9,7 @@
 **Fix.** It adds the time since its own replica applied that tick, by its monotonic clock. The tick was read before that, so shard time still never runs ahead of true time. No entry or rule of the log changed.
 
 **Still open.** A process that has restarted vouches only for its own life, even if another replica has seen more. After a power cut of all, only wall clocks know how long it took, and a wrong one would refill every ledger.
-So that time earns nothing, which errs on the safe side. Seed 10700024 loses about 1,700 of its 4,200 s so, and has 6.4 contacts a sensor-hour where the burn asks for about 7. It still fails.
+So that time earns nothing, which errs on the safe side. Seed 10700024 has three forced recoveries, and loses over 1,000 of its 4,200 s so. It had 6.4 contacts a sensor-hour with this fix, and 5.5 on a later commit, where the burn asks for about 7. It still fails.
 
 **Cost.** None known.
 

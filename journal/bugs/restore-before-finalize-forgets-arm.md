@@ -15,4 +15,4 @@ Neither has a test.
 **Cost.** A sensor with `reports` that is restored before finalizing loses 10 reads an hour in place of 5, since no older field can say that its arm was counted.
 Finalizing a cluster that was ever restored, even from its own backup, or recovered costs what the restore of another's backup does, and one cancel for each sensor.
 
-**Test.** `UnseenArmTest.theRestoreComesBeforeTheUpgradeIsFinalized`, also with a backup that has no record of arms.
+**Test.** `UnseenArmTest.theRestoreComesBeforeTheUpgradeIsFinalized`, also with a backup that has no record of arms. The script's worst hour now has 24 contacts.

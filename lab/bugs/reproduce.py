@@ -31,6 +31,7 @@ OLD_RELEASES = {
     "replaced_token_takes_upgraded_cluster": "6146ec24",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",
     "closed_dock_matches_after_restore_before_finalize": "6146ec24",
+    "restore_before_finalize_forgets_arm": "6146ec24",
     "upgrade_leaves_replicas_apart": "47b4fe5",
 }
 
