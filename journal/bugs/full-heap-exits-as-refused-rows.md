@@ -6,6 +6,8 @@
 
 **Fix.** For `import` and `push`, the launcher also has the JVM kill itself, which happens first. The code is then 137, as when the kernel ends a process for its memory.
 
+A check of this fix found that a container's first process cannot kill itself, so there the launcher stays as the JVM's parent. `lab/bugs/inputs/full_heap_in_container_exits_3.py` shows that.
+
 **Options.** Catching the error in `main` misses those that a future swallows, which is why the flag is there. `-XX:+CrashOnOutOfMemoryError` leaves a crash report and perhaps a core file in the user's folder. Another code for refused rows would break scripts.
 
 **Cost.** None known.

@@ -8,9 +8,12 @@ import org.harbinger.index.shard.Movers;
 /** Tells one query whether a sensor that changed shards may have fallen between the parts of a look. Confined to its loop. */
 final class MoveWatch {
     /** Each look settles the moves that the last one doubted, but may meet new ones. */
-    private static final int MOST_LOOKS = 40;
+    private static final int MOST_LOOKS = 200;
 
-    private static final int MOST_LOOKS_IF_OVERDUE = 5;
+    private static final int MOST_LOOKS_IF_OUT_OF_TIME = 5;
+
+    /** Of the search's time, this much is kept for its last look and for dropping repeats. */
+    private static final long LAST_LOOK_NANOS = 1_500_000_000;
 
     private final QueryExecution execution;
     private final Set<String> seen = new HashSet<>();
@@ -26,7 +29,7 @@ final class MoveWatch {
 
     /** After so many looks in doubt. If it may not, the query says that it is incomplete. */
     boolean mayLookAgain(int looks) {
-        return looks < (execution.isOverdue() ? MOST_LOOKS_IF_OVERDUE : MOST_LOOKS);
+        return looks < (execution.timeoutLeftNanos() > LAST_LOOK_NANOS ? MOST_LOOKS : MOST_LOOKS_IF_OUT_OF_TIME);
     }
 
     /** Call it once for each look. Moves that end outside the area do not matter. */
