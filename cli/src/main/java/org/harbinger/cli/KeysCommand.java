@@ -65,7 +65,7 @@ final class KeysCommand implements Runnable {
         } catch (CompletionException failure) {
             if (ClusterOptions.isInDoubt(failure)) {
                 System.err.println(
-                        "The key may have been saved. If it got a new secret, that is the one printed here; --new-secret makes another.");
+                        "The key may have been saved. The secret printed here is its own only if the key is new, or you gave --new-secret.");
                 System.out.println(proposed);
             }
             throw failure;

@@ -188,7 +188,7 @@ public final class MetadataAdmin implements Admin {
                 .exceptionally(failure -> {
                     throw new Refusal(
                             Refusal.Code.UNAVAILABLE,
-                            "the key's old secret has ended, but pushes that were under way with it may still be saved;"
+                            "the change is saved, but if a secret has ended, pushes that were under way with it may still be saved;"
                                     + " repeat this to be sure: "
                                     + Futures.cause(failure).getMessage());
                 });

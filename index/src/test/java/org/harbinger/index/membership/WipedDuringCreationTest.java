@@ -2,6 +2,7 @@ package org.harbinger.index.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.time.Duration;
 import java.util.List;
@@ -66,8 +67,12 @@ class WipedDuringCreationTest {
                         box.node.topology().clusterId() == first.node.topology().clusterId());
     }
 
+    static IntStream moments() {
+        return IntStream.range(0, 24);
+    }
+
     static Stream<Arguments> instants() {
-        return IntStream.range(0, 24)
+        return moments()
                 .boxed()
                 .flatMap(instant -> Stream.of(Arguments.of(instant, false), Arguments.of(instant, true)));
     }
@@ -91,6 +96,17 @@ class WipedDuringCreationTest {
             Site fresh = new Site(new Simulation(1));
             assertCreatesOneCluster(fresh, wipeAFounder(fresh, instant, true));
         }
+    }
+
+    @ParameterizedTest
+    @MethodSource("moments")
+    void shouldEndWithOneClusterOnceTheOperatorEndsThatWait(int instant) {
+        Site.Box wiped = wipeAFounder(site, instant, true);
+        assumeTrue(wiped.node.topology().version() > 0, "no cluster exists yet");
+
+        site.await(wiped.node.admin().forceRecovery(List.of()));
+
+        assertCreatesOneCluster(site, wiped);
     }
 
     private static Site.Box wipeAFounder(Site site, int instant, boolean allCrash) {

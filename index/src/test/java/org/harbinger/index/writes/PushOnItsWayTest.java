@@ -108,9 +108,11 @@ class PushOnItsWayTest {
                 ? node.admin().putKey(new ApiKey("feed", "new", 0, "north"))
                 : node.admin().deleteKey("feed");
 
-        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the key's old secret has ended, but");
+        assertThat(cluster.refusal(end.get()))
+                .hasMessageStartingWith("the change is saved, but if a secret has ended,");
         assertThat(node.topology().keyWithHash("hash of feed")).isNull();
-        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the key's old secret has ended, but");
+        assertThat(cluster.refusal(end.get()))
+                .hasMessageStartingWith("the change is saved, but if a secret has ended,");
 
         shard.forEach(name -> cluster.machine(name).disk().setHung(false));
         cluster.settle();
@@ -123,7 +125,7 @@ class PushOnItsWayTest {
 
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.refusal(node.admin().changeKey("feed", true, _ -> new ApiKey("feed", "new", 5))))
-                    .hasMessageStartingWith("the key's old secret has ended, but");
+                    .hasMessageStartingWith("the change is saved, but if a secret has ended,");
         }
     }
 
