@@ -22,6 +22,9 @@ record Agreement(int others, List<Answer> answers) {
     /** Slewing soon takes up a smaller difference. */
     static final long APART_MILLIS = 2_000;
 
+    /** A time that follows its wall clock is nearer to it than this. */
+    private static final long LEAST_SLEW_MILLIS = 100;
+
     /** See time.proto. */
     record Answer(
             long own,
@@ -137,14 +140,21 @@ record Agreement(int others, List<Answer> answers) {
         return time.confirmed || isNear(earliest, time.lead) ? 0 : time.lead - earliest;
     }
 
-    /** How far a time is ahead of half of the wall clocks, as while servers keep it after those were set back. */
+    /**
+     * How far a time is ahead of half of the wall clocks, as while servers keep it after those were set back. A slow answer could feign a
+     * small difference, so for that only our own wall clock counts.
+     */
     long aheadOfWallsMillis(long ownWall, Choice time) {
         long[] walls = LongStream.concat(
                         LongStream.of(ownWall), answers.stream().mapToLong(Answer::wall))
                 .sorted()
                 .toArray();
         long middle = walls[(walls.length - 1) / 2];
-        return isNear(middle, time.lead) ? 0 : Math.max(0, time.lead - middle);
+        if (!isNear(middle, time.lead)) {
+            return Math.max(0, time.lead - middle);
+        }
+        boolean slewsBack = isNear(ownWall, time.lead) && time.lead - ownWall > LEAST_SLEW_MILLIS;
+        return slewsBack ? time.lead - ownWall : 0;
     }
 
     private long latestLasting(Vote own) {
