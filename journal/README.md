@@ -52,8 +52,10 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [suspend](suspend.md): Any step of the wall clock is taken for a suspend of the machine. It ends every verification, and never refills a budget.
 - [reading-order](reading-order.md): One rule, on intervals of time, orders all that a sensor says. It replaced the special cases for each channel.
 - [proof-that-an-arm-ended](proof-that-an-arm-ended.md): An arm keeps its reserve until the device proves its end, and is a lease at its gateway.
+- [unseen-arms](unseen-arms.md): What a restore or recovery keeps back for an arm that only the lost history knew of.
 - [a-devices-past-hour](a-devices-past-hour.md): A battery's past hour follows it when a sensor joins, and through a restore.
 - [agreed-time](agreed-time.md): Which time a server goes by when no majority answers.
+- [gateways-as-witnesses](gateways-as-witnesses.md): Gateways' clocks show errors that all servers share. Believing a single gateway was tried, and undone.
 
 ## Searches
 
@@ -204,7 +206,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [final-burn](final-burn.md): The random fault test before 0.3.0, with what each failed seed was traced to.
 - [checking-0.3.0-and-its-fixes](checking-0.3.0-and-its-fixes.md): Three checks of 0.3.0 and seven of its first fixes: what they found, what held, which tests changed, and what is untried.
 - [checking-the-second-fixes](checking-the-second-fixes.md): Three checks of the first fixes and five of the second: finds, real hours, replays and changed tests.
-- [checking-the-third-fixes](checking-the-third-fixes.md): Three more checks, two replays, and fixes that are not applied.
+- [checking-the-third-fixes](checking-the-third-fixes.md): Three more checks, two replays, and fixes that were applied later.
+- [checking-0.4.0](checking-0.4.0.md): The last checks before 0.4.0: their finds, the runs on the final code, what was not run, and each changed test.
 - [contradictions](contradictions.md): What became of fourteen pairs of pages that disagreed.
 - What was run for each lead: [histories](leads-histories.md), [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
 
@@ -216,6 +219,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [speed-beside-0.2.0](speed-beside-0.2.0.md): The first changes after 0.2.0 answered 26% more queries for each core-second, with the same latency.
 - [whole-replays](whole-replays.md): The figures for contacts in 0.3.0, on unseen seeds and at full size. The storm that had met its target in a fifth of the city missed it in the whole.
 - [speed-of-0.3.0](speed-of-0.3.0.md): Three servers held 20,000 queries a second within the bounds, and answered all of them through faults. A core answers 27% more than with 0.2.0, and 0.82 times what Lucene does.
+- [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes in 0.4.0 cost in speed, availability, contacts and formats.
 - [earlier-timings](earlier-timings.md): The timings that the manual gave before 0.3.0, with their methods.
 
 ## Old names
