@@ -13,6 +13,8 @@ Forecasts have changed since, so both replays are due again. Forty burn seeds pa
 
 ## Fixes that are in the history, and not applied
 
+[The next checks](checking-0.4.0.md) applied the first and the last, redesigned the second, and followed the leads below.
+
 | Commit | Bug | What it lacks |
 |---|---|---|
 | 6775577c | A replaced token saves models, and a logged push outlives its key. | The field below, the linters, and a run of the suite |

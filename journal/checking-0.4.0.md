@@ -1,0 +1,59 @@
+# The last checks before 0.4.0
+
+All checks were made by models, on real processes unless this says otherwise. They shared one machine of 32 cores with builds and tests, and it was mostly overloaded.
+
+## Three checks of a1af8104
+
+| Part | Finds | The worst |
+|---|--:|---|
+| Clients and connectors | 9 | [A held fault let an old value win](bugs/held-fault-lets-old-value-win.md), which 0.3.0 did not do |
+| The operator's tools | 4 | [35 contacts after a restore before finalizing](bugs/restore-before-finalize-forgets-arm.md) |
+| The record of clients' requests, against every promise | 3 | [A step of 0.1 s in one clock lost a push after a move](bugs/move-dated-while-in-doubt.md) |
+
+All 16 are fixed as their scripts show them, but for the half of [mended-small-errors](bugs/mended-small-errors.md) that concerns moves. Several leave a narrower case in the known issues.
+The worst bug of all came from reading a fix: [a recovery from a stale server took over a healthy cluster](bugs/stale-survivor-takes-moved-cluster.md).
+
+The check of the record had ten cores of its own, which were 19% to 53% idle. In its calm hour no device of 7,042 had 31 contacts, and 492 had 30. Its rows on slow answers fell in spells when the host took 35% to 62% of the CPU, and were not run again.
+P90 was missed then, with 36,564 of 45,000 searches whole within a second. It did not check P38, P41, P53, P65, P68, P72, P78, P107, P116 to P118, P121, P127 to P135, P138, P143, P145, P146, P149, P151 and P154 to P156.
+
+## Checks of the fixes
+
+| Fixes | Finds | Outcome |
+|---|--:|---|
+| [Gateways as witnesses](gateways-as-witnesses.md) | 5 | All were regressions that harmed clusters with true clocks. All are fixed, and four were checked again. |
+| Feeds and forecasts | 4 | Two are fixed and were checked again. [One regression](bugs/backlog-with-fresh-end-left-unchecked.md) and [one gap](bugs/reopened-with-refused-count.md) are open. |
+| Limits and keys | 2 | Both are fixed, and were not checked again. |
+
+Once more, most finds in fixes were made by those fixes. The lesson of the witnesses is general: a cure for a rare fault must be weighed against the commoner fault that it makes matter.
+
+## Tests that failed in a whole run
+
+A change that only added messages shifted the simulation's random draws, and two tests failed.
+
+- **`SteadyMovesTest`** showed [a real weakness](bugs/count-incomplete-beside-moves.md). The product changed, and the test did not.
+- **`UnequalServersTest`** was wrong. It allowed a partition one late move, and forbade any change of a shard's leader. Here the move took the partition from its leader, which then rightly got another lead.
+  It now allows one such change, only to that server, and bounds the moves at one. A second reader judged it looser in the first point, and stricter in the second.
+
+## Other changed tests
+
+| Test | Change | A second reader's verdict |
+|---|---|---|
+| `HeldTailTest` (two cases), `LimitsTest` (one) | They failed once answers were padded, and now read past the padding first. | As strict |
+| `QueuedPushOfRevokedKeyTest` | It awaits the revocation later. | As strict |
+| `SharedReplyTest`, `EveryFieldTest` | One more line or field | As strict |
+| `StationReadingsTest` | Its checks of older copies see reopenings again. | Stricter |
+| `WipedDuringCreationTest` | The case that had been given a forced recovery is back without it, as an expected failure. | It covered less, so the case with the recovery stands beside it. |
+| The burn's operator | It creates a cluster if a disaster left no member, and gives seeds to a server that nobody can find. | More lenient. The second step is a new limit in the manual. |
+| `RestatedReadingsTest` | Its values are all reopenings. | It covers plain values less. |
+| `PushOnItsWayTest` | The text of a refusal | None |
+| `StaleShardTest`, `SealedParentTest`, `RestAfterAnAnswerTest`, `UnseenArmOfADeviceTest`, `FormerGatewayTest`, `GatewayAsWitnessTest`, `RetractionTest`, `RestatementOrdersTest`, `WipedDuringCreationTest` | New cases whose set-up or expected value changed after their first run | None |
+
+## Leads that nobody has run
+
+- A step forward of the clock may lose a moved sensor's first push. `Misdating.catchUp` uses totals, so a shard that once stepped back may undate arrivals after a later step forward.
+- Devices that share a slow gateway's clock may no longer verify.
+- A backup loses the `as_of` of a sensor whose only line is a reopening. An unchecked sensor whose "out of service" is disputed shows a probability of 0.
+- After a flood over two towns 60 km apart has ended, a new one in either is sure in the other.
+- A sound history with a `signal` column such as `-87dBm`, or one that alternates, is refused until it is given `--ignore-column`.
+- `X-Cache: MISS REVALIDATED` and `X-Cache-Status-Inner: HIT` verify. So do CoAP's other 2.xx codes if they have a payload.
+- A lone survivor that was killed just after its recovery, and restarted on 0.3.0, made no second copies in 60 s.
