@@ -62,9 +62,9 @@ record KeyWriter(
     }
 
     private static boolean wasRevoked(ApiKey key, List<String> otherNames, Topology seen) {
-        // A revocation of a name that had no key leaves only the record of its write.
+        // A revocation of a name that had no key leaves only the record of its write. So does a new secret.
         boolean byName = Stream.concat(Stream.of(key.name()), otherNames.stream())
-                .anyMatch(name -> seen.key(name) == null
+                .anyMatch(name -> !hasSecretOf(key, seen.key(name))
                         && !seen.lastWrite(MetadataWriter.key(name)).equals(WriteStamp.getDefaultInstance()));
         return byName
                 || seen.since(0).getEntriesList().stream()
@@ -72,6 +72,10 @@ record KeyWriter(
                         .map(Entry::getKey)
                         .anyMatch(old -> old.getName().equals(key.name())
                                 || old.getSecretHash().equals(key.secretHash()));
+    }
+
+    private static boolean hasSecretOf(ApiKey key, @Nullable ApiKey present) {
+        return present != null && present.secretHash().equals(key.secretHash());
     }
 
     /** Says whether there was such a key. */
