@@ -19,3 +19,5 @@ No complete count was wrong. The machine was busy and the writers go as fast as 
 Giving it more time alone changed nothing, since the count of looks was what ended it. A search now looks until 6 s past its wait, and at most 200 times. The test is unchanged. This makes the fault rarer, and does not end it.
 
 **Cost.** Such a search takes more looks, and can still end incomplete if every look for 6 s is in doubt. Asking again only the shards that the sensors went to would end sooner, but would have to merge parts of different looks.
+
+**What is left.** `SteadyMovesTest.soDoTheyWhenEveryLookIsSlow` is an expected failure. There 200 of 300 sensors keep moving, and half of the asked server's messages are up to 300 ms late. Its second count gives up after 6.4 s. Before the moves begin, the same count is complete.

@@ -13,3 +13,4 @@
 **Cost.** Two more sorts of each sensor's rows in an import.
 
 **Test.** `RandomLogsTest.soIsOneThatIsSentAgainMuchLater` failed without the fix.
+`soIsOneWhoseRepeatsComeAfterLongDelaysThatVary` is an expected failure. Each change comes again after 2 to 30 minutes, and 4 of 20 fleets are misread or refused.

@@ -15,3 +15,4 @@ Our first two tests passed without any fix, since they restarted a lone server, 
 **Cost.** A sensor that was being read as its leader changed waits up to 5 s longer for its next read.
 
 **Test.** `RestAfterAnAnswerTest.throughAChangeOfLeader`.
+`throughASplit` there is an expected failure: sensors that take 3 s to answer are read again 4 s after their answers. With no split they rest long enough (`thatCameSlowly`). The leader that has just loaded a snapshot has no test.

@@ -10,7 +10,7 @@
 When a shard takes the rules of version 9, it allows for an unseen arm of every sensor if any restore or forced recovery has left it a floor of numbers. That also covers those that 0.3.0 ran.
 
 **Left.** Until it is finalized, the cluster keeps nothing back for any other sensor, as in 0.3.0. After that, it still keeps nothing back for one without `reports` that the backup lacked, and that is first registered later.
-Neither has a test.
+Each has an expected failure in `UnseenArmTest`, with 34 contacts in an hour: `aSensorWithoutReportsIsRestoredAndTheUpgradeIsNotFinalized` and `aSensorThatTheBackupLacksIsRegisteredAfterFinalizing`.
 
 **Cost.** A sensor with `reports` that is restored before finalizing loses 10 reads an hour in place of 5, since no older field can say that its arm was counted.
 Finalizing a cluster that was ever restored, even from its own backup, or recovered costs what the restore of another's backup does, and one cancel for each sensor.

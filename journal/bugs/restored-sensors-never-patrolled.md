@@ -19,3 +19,4 @@ Small districts get no later patrols. We left that, since it would add reads to 
 **Cost.** About six reads a district after a restore, and the usual patrols after that.
 
 **Test.** `RestoreInAStormTest.thatStormIsFoundOnceSensorsMayBeRead` failed without the fix. Two more cases there have sensors that were imported first, and bound the reads in calm.
+`PatrolTest.soIsOneOverASmallDistrict` is an expected failure, with no restore. Ten minutes into a storm, none of 60 monitors has been read, and all are rejected. A district of 400 finds the same storm.

@@ -13,3 +13,5 @@
 **Cost.** A true second flood of that size has at most 0.3 until its second reading.
 
 **Test.** `SpikeAfterAFloodTest`, and `lab/bugs/labels/spike_after_flood_moves_all.py`.
+Two cases of the first are expected failures. In `aSpikeAsLargeAsTheFloodSwaysNobody` the others get 0.73 of being over 1.2 m. In `norDoesOneDuringAQuickRise` the river has risen a metre in 20 minutes, and a spike of 50 m has them expected at 175 m, not 2.
+During a rise of 70 minutes, a spike of 50 m did no harm, but one of 5 m gave 10 m. During one of 200 minutes, none from 0.5 to 400 m did harm.

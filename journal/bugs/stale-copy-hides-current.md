@@ -13,3 +13,4 @@ inside `missing`, and not at its new one, outside (P9).
 In four, all 1,144 sensors that the other servers had listed were at their new places. In the two paged circles 47 of those were at old ones, and in `top` up to 18. The 47 had probably moved to a shard that was not current either, but that was not confirmed.
 
 **Cost.** A longer cursor in that case. `top` can still show the old place if the new one is not among its own shard's best.
+`StaleCopyTest.aTopDoesNotHaveItAtItsOldPlace` shows that, as an expected failure: the sensor has been read at its new place, and does not match. While it was unread there, that test's `top` never had the old place, with limits from 1 to 200.

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random fleets of states and counts, whose stays may be of any length or much alike, recorded in the usual ways. */
 @Tag("fast")
@@ -66,6 +67,15 @@ class RandomLogsTest {
     @EnumSource(names = {"CHANGES", "CHANGES_AND_A_CLOCK"})
     void soIsOneThatIsSentAgainMuchLater(Recording recording) {
         assertThat(IntStream.range(0, 20).filter(seed -> misreadResent(seed, recording, 2 * MINUTE, 30 * MINUTE) > 0.1))
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "They look like samples: journal/bugs/late-repeats-pass-for-samples.md",
+            withExceptions = AssertionError.class)
+    void soIsOneWhoseRepeatsComeAfterLongDelaysThatVary() {
+        assertThat(IntStream.range(0, 20).filter(seed -> misreadResentUnevenly(seed) > 0.1))
                 .isEmpty();
     }
 
@@ -171,6 +181,20 @@ class RandomLogsTest {
             fleet.add(rowsAt(times, changes));
         }
         return misread(fleet, Family.TWO_STATE, recording);
+    }
+
+    /** The same, for bays that send each change again after a delay of its own, of 2 to 30 minutes. */
+    private static double misreadResentUnevenly(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        LongSupplier stays = () -> MINUTE + (long) (25 * MINUTE * Math.exp(0.9 * random.nextGaussian()));
+        List<History> fleet = new ArrayList<>();
+        while (fleet.size() < 30) {
+            NavigableMap<Long, Integer> changes = changes(Family.TWO_STATE, stays, random);
+            TreeSet<Long> times = new TreeSet<>(changes.keySet());
+            changes.keySet().forEach(at -> times.add(at + random.nextLong(2 * MINUTE, 30 * MINUTE)));
+            fleet.add(rowsAt(times, changes));
+        }
+        return misread(fleet, Family.TWO_STATE, Recording.CHANGES);
     }
 
     private static double misread(List<History> fleet, Family family, Recording recording) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app verifies a sensor all the time. Whatever follows an answer, the next read waits five seconds, and little longer. */
 class RestAfterAnAnswerTest {
@@ -72,6 +74,52 @@ class RestAfterAnAnswerTest {
         List<TestCluster.Transmission> reads = demandUntil(2, sensor);
         assertThat(Duration.ofNanos(reads.get(1).nanos() - reads.get(0).nanos()))
                 .isBetween(Duration.ofSeconds(5), Duration.ofSeconds(12));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The new half knows of no rests: journal/bugs/new-leader-reads-again.md",
+            withExceptions = AssertionError.class)
+    void throughASplit() {
+        assertThat(leastRestAfterSlowAnswers(true)).isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+    }
+
+    @Test
+    void thatCameSlowly() {
+        assertThat(leastRestAfterSlowAnswers(false)).isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+    }
+
+    /** Each second the app turns to two more sensors, so that some have just answered whenever their shard splits. */
+    private Duration leastRestAfterSlowAnswers(boolean splits) {
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        List<Sensor> sensors = cluster.register(80);
+        cluster.settle();
+        cluster.search("s0", TestCluster.everything().withThresholds(1, 0).withWaitMillis(2_000));
+        cluster.runSeconds(140);
+        cluster.transmissions.clear();
+        cluster.replyDelay = Duration.ofSeconds(3);
+
+        for (int second = 0; second < 50; second++) {
+            if (splits && second == 10) {
+                var _ = cluster.admin()
+                        .changeSettings(settings -> settings.withShardSensors(TestCluster.SHARD_SENSORS));
+            }
+            for (Sensor one : sensors.subList(Math.max(0, 2 * second - 20), Math.min(80, 2 * second + 2))) {
+                var _ = cluster.startSearch("s0", TestCluster.verifying(one));
+            }
+            cluster.runSeconds(1);
+        }
+
+        if (splits != (cluster.node().topology().shardsOf(TestCluster.KIND).size() > 1)) {
+            throw new IllegalStateException("the shards are not as planned");
+        }
+        return cluster.transmissions.values().stream()
+                .flatMap(reads -> IntStream.range(1, reads.size())
+                        .mapToObj(n -> Duration.ofNanos(
+                                reads.get(n).nanos() - reads.get(n - 1).nanos())))
+                .min(Duration::compareTo)
+                .orElseThrow()
+                .minus(cluster.replyDelay);
     }
 
     private void readOnce() {

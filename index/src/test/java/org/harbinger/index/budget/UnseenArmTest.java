@@ -121,6 +121,37 @@ class UnseenArmTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The older rules keep nothing back: journal/bugs/restore-before-finalize-forgets-arm.md",
+            withExceptions = AssertionError.class)
+    void aSensorWithoutReportsIsRestoredAndTheUpgradeIsNotFinalized() {
+        start(1);
+        put(PLAIN);
+        List<BackedUp> saved = backup();
+        arm(SOUTHERN, 3);
+
+        restoreBeforeFinalizing(saved);
+
+        runABusyHour(PLAIN);
+        assertThat(dock.mostInAnHour()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Finalizing covers only known sensors: journal/bugs/restore-before-finalize-forgets-arm.md",
+            withExceptions = AssertionError.class)
+    void aSensorThatTheBackupLacksIsRegisteredAfterFinalizing() {
+        start(1);
+        arm(SOUTHERN, 3);
+
+        restoreBeforeFinalizing(List.of());
+        cluster.await(cluster.node().upgrade().finalizeUpgrade());
+
+        runABusyHour(PLAIN);
+        assertThat(dock.mostInAnHour()).isLessThanOrEqualTo(30);
+    }
+
+    @Test
     void itIsArmedOnlyLongAfterTheRestore() {
         start(1);
         put(PLAIN);
@@ -277,6 +308,17 @@ class UnseenArmTest {
     private void sendArmFrom(long endpoint) {
         Arm arm = Arm.newBuilder().addEdges(5).setGapMs(300_000).setBurst(3).build();
         dock.radio(endpoint).transmit("d", 1, arm, _ -> {});
+    }
+
+    private void restoreBeforeFinalizing(List<BackedUp> saved) {
+        int before = ClusterVersion.SAFER_RULES.number() - 1;
+        cluster.speaks = new VersionRange(before, before);
+        NewCluster.create(cluster);
+        cluster.speaks = ClusterVersion.SPOKEN;
+        cluster.machine("s0").crash();
+        cluster.start("s0");
+        cluster.settle();
+        NewCluster.restoreInto(cluster, saved, false);
     }
 
     private void loseInARecovery(Runnable history) {

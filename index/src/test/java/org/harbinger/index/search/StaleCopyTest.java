@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.TestCluster.KIND;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.harbinger.api.Answer;
@@ -18,6 +19,7 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's only replica that is left has missed a sensor's move to a shard that is well. */
 @Tag("fast")
@@ -72,6 +74,51 @@ class StaleCopyTest {
                             .inScope())
                     .isEqualTo(sensors.size());
         }
+    }
+
+    /** It has been read at its new place, and does not match. So its new shard does not list it. */
+    @Test
+    @ExpectedToFail(
+            value = "No row of its new shard displaces it: journal/bugs/stale-copy-hides-current.md",
+            withExceptions = AssertionError.class)
+    void aTopDoesNotHaveItAtItsOldPlace() {
+        cluster.runSeconds(30);
+        cluster.settle();
+        cluster.search("s0", TestCluster.everything().withThresholds(1, 0).withWaitMillis(2_000));
+        metadata = cluster.node().topology();
+        ShardRange source = metadata.shardsOf(KIND).getFirst();
+        String behind = source.members().getLast();
+        List<String> lost = source.members().subList(0, 2);
+        Sensor old = sensors.stream()
+                .filter(sensor -> shardOf(sensor).equals(source))
+                .findFirst()
+                .orElseThrow();
+        Sensor farthest = sensors.stream()
+                .filter(sensor -> !shardOf(sensor).members().containsAll(lost)
+                        && !shardOf(sensor).members().contains(behind))
+                .max(Comparator.comparingDouble(
+                        sensor -> Math.hypot(sensor.lat() - old.lat(), sensor.lon() - old.lon())))
+                .orElseThrow();
+        cluster.sim.network().isolate(cluster.machine(behind));
+        cluster.runSeconds(2);
+        cluster.await(cluster.node(lost.getFirst())
+                .registry()
+                .put(Sensor.of(old.id(), KIND, old.gateway(), farthest.lat(), farthest.lon())));
+        lost.forEach(server -> cluster.machine(server).crash());
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+        cluster.search(behind, TestCluster.verifying(farthest));
+
+        Answer top = cluster.search(
+                behind,
+                Query.of(KIND, new Area.Circle(old.lat(), old.lon(), 50_000), Range.atLeast(50), Mode.TOP)
+                        .withWaitMillis(0)
+                        .withLimit(5));
+
+        assertThat(IntStream.range(0, top.rows().size())
+                        .filter(row -> top.rows().id(row).equals(old.id()))
+                        .mapToObj(top.rows()::lat))
+                .doesNotContain(old.lat());
     }
 
     private List<Double> latitudesOf(String id, String server, Query query) {

@@ -13,6 +13,7 @@ import org.harbinger.api.Range;
 import org.harbinger.index.TestCluster;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sensors change shards all the time, so many of a search's looks have a move between two of their parts. */
 class SteadyMovesTest {
@@ -38,6 +39,34 @@ class SteadyMovesTest {
 
             assertThat(answer.complete()).as("count %d", n).isTrue();
             assertThat(answer.counts().inScope()).isEqualTo(300);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every look is in doubt: journal/bugs/count-incomplete-beside-moves.md",
+            withExceptions = AssertionError.class)
+    void soDoTheyWhenEveryLookIsSlow() {
+        cluster.register(300);
+        cluster.runSeconds(30);
+        cluster.settle();
+        cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
+        Duration brief = NetworkConditions.CALM.delay();
+        cluster.sim
+                .network()
+                .setConditions(
+                        cluster.machine("s0"), new NetworkConditions(brief, brief, 0, 0, 0.5, Duration.ofMillis(300)));
+        Query count = Query.of(TestCluster.KIND, new Area.Box(-1, 51, 0, 52), Range.atLeast(5), Mode.COUNT)
+                .withWaitMillis(0);
+        if (!cluster.search("s0", count).complete()) {
+            throw new IllegalStateException("the delays alone spoil the count");
+        }
+        IntStream.range(0, 200).forEach(this::keepMoving);
+
+        for (int n = 0; n < 15; n++) {
+            Answer answer = cluster.search("s0", count);
+
+            assertThat(answer.complete()).as("count %d", n).isTrue();
         }
     }
 
