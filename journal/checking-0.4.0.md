@@ -23,6 +23,7 @@ P90 was missed then, with 36,564 of 45,000 searches whole within a second. It di
 | [Gateways as witnesses](gateways-as-witnesses.md) | 5 | All were regressions that harmed clusters with true clocks. All are fixed, and four were checked again. |
 | Feeds and forecasts | 4 | Two are fixed and were checked again. [One regression](bugs/backlog-with-fresh-end-left-unchecked.md) and [one gap](bugs/reopened-with-refused-count.md) are open. |
 | Limits and keys | 2 | Both are fixed, and were not checked again. |
+| Recoveries, backups and budgets | 1 | [A secret came back under its other name](bugs/revoked-before-restore.md). It is fixed, and was not checked again. |
 
 Once more, most finds in fixes were made by those fixes. The lesson of the witnesses is general: a cure for a rare fault must be weighed against the commoner fault that it makes matter.
 
@@ -56,4 +57,6 @@ A change that only added messages shifted the simulation's random draws, and two
 - After a flood over two towns 60 km apart has ended, a new one in either is sure in the other.
 - A sound history with a `signal` column such as `-87dBm`, or one that alternates, is refused until it is given `--ignore-column`.
 - `X-Cache: MISS REVALIDATED` and `X-Cache-Status-Inner: HIT` verify. So do CoAP's other 2.xx codes if they have a payload.
+- After a void recovery from a stale server, with the real servers down meanwhile, neither side answered 12 s after they returned. Nothing was discarded, and `status` named both histories.
+- A request to split that times out on slow disks may be carried out more than once.
 - A lone survivor that was killed just after its recovery, and restarted on 0.3.0, made no second copies in 60 s.
