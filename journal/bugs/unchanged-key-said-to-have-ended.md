@@ -4,7 +4,7 @@
 
 **Cause.** It came with [the wait for the shards](queued-push-outlives-key.md). A change that alters nothing may be the repeat of one that ended a secret, so it waits too, and both had one text.
 
-**Fix.** The refusal says only what the server knows, and the command says when the printed secret counts.
+**Fix.** The refusal says only what the server knows, and the command says when the printed secret counts. Our first wording, "if a secret has ended", still had the words that the script looks for, and was as easy to misread.
 
 **Cost.** Such a request still gets a 503 while a shard has no majority. Over plain HTTP, a new secret that the caller did not propose is not shown until that ends.
 

@@ -188,7 +188,7 @@ public final class MetadataAdmin implements Admin {
                 .exceptionally(failure -> {
                     throw new Refusal(
                             Refusal.Code.UNAVAILABLE,
-                            "the change is saved, but if a secret has ended, pushes that were under way with it may still be saved;"
+                            "the change is saved, but if it ends a secret, pushes that were under way with that may still be saved;"
                                     + " repeat this to be sure: "
                                     + Futures.cause(failure).getMessage());
                 });

@@ -108,11 +108,9 @@ class PushOnItsWayTest {
                 ? node.admin().putKey(new ApiKey("feed", "new", 0, "north"))
                 : node.admin().deleteKey("feed");
 
-        assertThat(cluster.refusal(end.get()))
-                .hasMessageStartingWith("the change is saved, but if a secret has ended,");
+        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the change is saved, but if it ends a secret,");
         assertThat(node.topology().keyWithHash("hash of feed")).isNull();
-        assertThat(cluster.refusal(end.get()))
-                .hasMessageStartingWith("the change is saved, but if a secret has ended,");
+        assertThat(cluster.refusal(end.get())).hasMessageStartingWith("the change is saved, but if it ends a secret,");
 
         shard.forEach(name -> cluster.machine(name).disk().setHung(false));
         cluster.settle();
@@ -125,7 +123,7 @@ class PushOnItsWayTest {
 
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(cluster.refusal(node.admin().changeKey("feed", true, _ -> new ApiKey("feed", "new", 5))))
-                    .hasMessageStartingWith("the change is saved, but if a secret has ended,");
+                    .hasMessageStartingWith("the change is saved, but if it ends a secret,");
         }
     }
 
