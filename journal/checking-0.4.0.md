@@ -27,6 +27,29 @@ P90 was missed then, with 36,564 of 45,000 searches whole within a second. It di
 
 Once more, most finds in fixes were made by those fixes. The lesson of the witnesses is general: a cure for a rare fault must be weighed against the commoner fault that it makes matter.
 
+## The final code
+
+After b1125519 the product changed only in the restore of keys and in the text of one refusal.
+
+| Check | Commit | Result |
+|---|---|---|
+| All 310 scripts in `lab/bugs` | b1125519 | 306 hold, and three are expected to fail. `unchanged_key_said_to_have_ended` failed on that text, and holds on 9eb90466. |
+| Every seed that has ever failed | b1125519 | 155 of 157 pass. 10700024 and 10008824 have too few contacts. Both force a recovery, and the second is not traced. |
+| Upgrades with data from 47b4fe5, aa481e6 and a22198db | 7e8d02ba | 2,010 sensors with their versions and models, 30 readings, the kinds' models and a key all came through, also after a kill. |
+| The demo, the archive, the Java client, and the pages on backups and a lost majority | f7b1bfcd | All work as written, outside the checkout too. |
+| `harborline-day`, seed 792379 | f7b1bfcd | 2.967 contacts a sensor-hour. No hour fails. `slices` needs five seeds, and the other gates pass. |
+| `storm-front` | a1af8104 | 42,133 extra contacts in the worst minute. `quality` passes again, and `slices` still fails. Forecasts changed afterwards, in rare cases. |
+
+`lab/upgrade` took three servers from 0.3.0 forward, back and forward again, and finalized, under 72,129 queries. No query failed in any run, and no promise was broken. Each missed the `abstaining` gate, and the last one also `calibration`, by 0.0003.
+
+| Commit | Cores | Incomplete answers | No-wait p99, ms |
+|---|---|--:|--:|
+| d21e7505 | Shared | 0 | 27 |
+| 7e8d02ba | Shared, at a load of 50 to 110 | **597** | 1,950 |
+| 7e8d02ba | Eight of its own, 75% idle | 0 | 4.8 |
+
+The 597 came in three bursts, each while a server was down or had just started. The last run was made to test whether a lack of CPU explains them. It fits that, and does not prove it.
+
 ## Tests that failed in a whole run
 
 A change that only added messages shifted the simulation's random draws, and two tests failed.
