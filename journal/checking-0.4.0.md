@@ -34,6 +34,8 @@ After b1125519 the product changed only in the restore of keys and in the text o
 | Check | Commit | Result |
 |---|---|---|
 | All 310 scripts in `lab/bugs` | b1125519 | 306 hold, and three are expected to fail. `unchanged_key_said_to_have_ended` failed on that text, and holds on 9eb90466. |
+| The 158 scripts as their finders first wrote them | 9eb90466 | Four fail in their set-up, since they predate the step that growing a lone server now takes. `removed_sensor_stays_missing` fails, since [forced metadata vouches for no backup](bugs/removed-sensor-stays-missing.md). The adapted copies of those five hold, and so do the others. |
+| 410 new seeds, where 1,000 were planned | 140 on b1125519, 270 on 9eb90466 | 409 pass. 15441005 has too few contacts, and is not traced. |
 | Every seed that has ever failed | b1125519 | 155 of 157 pass. 10700024 and 10008824 have too few contacts. Both force a recovery, and the second is not traced. |
 | Upgrades with data from 47b4fe5, aa481e6 and a22198db | 7e8d02ba | 2,010 sensors with their versions and models, 30 readings, the kinds' models and a key all came through, also after a kill. |
 | The demo, the archive, the Java client, and the pages on backups and a lost majority | f7b1bfcd | All work as written, outside the checkout too. |
@@ -49,6 +51,28 @@ After b1125519 the product changed only in the restore of keys and in the text o
 | 7e8d02ba | Eight of its own, 75% idle | 0 | 4.8 |
 
 The 597 came in three bursts, each while a server was down or had just started. The last run was made to test whether a lack of CPU explains them. It fits that, and does not prove it.
+
+## The promises
+
+The last check ran `lab/promises` unchanged on d21e7505. [The results](../docs/results/promises.md) have its figures.
+
+| Servers | Load | Plan |
+|--:|--:|---|
+| 3, with `--founder` | 1 | `calm:35,each,outage,export,recovery,old-cluster,restore` |
+| 5 | 0.7 | `two:15,leases:40,each-rough,power-cut,freeze,slow-watch,mix:40,minority:300,return` |
+| 6 | 0.6 | `storm:5,lone:15,local-loss,rough:30,shard-loss,peak:10` |
+| 3, seed 230401 | 0.5 | `calm:3600`. The shortest span of 31 contacts was 3,640 s. Its searches and watches were not judged. |
+
+| Flagged | Rows | Traced to |
+|---|--:|---|
+| P61 | 1 | [A bug](bugs/readded-gateway-spends-all-budgets.md) |
+| P36 | 11 | A cancel that was repeated because its sensor was written at that moment, which is a stated limit |
+| P27, P28 | 26 | Starved cores just after a kill of all servers. They are within the tolerance. |
+| P43 | 23 | The checker excuses a stalled server's 503 after `stutter`, and not after `freeze`. |
+| P108 | 3 | The checker does not know `not-waited` as the reason while a push is being saved. |
+| P49, P91 | 2 | The checker's own writer overtook the import, and it compared no reads with no reads. |
+
+Those four mistakes of the checker are not mended. No run exercised P41, P53, P59, P65 to P68, P72, P78, P116 to P118, P121, P127 to P135, P138, P143, P145, P146, P149, P151 or P154 to P156. The plans of runs 42 to 46 were not repeated on six cores.
 
 ## Tests that failed in a whole run
 
