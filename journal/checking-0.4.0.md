@@ -23,7 +23,8 @@ P90 was missed then, with 36,564 of 45,000 searches whole within a second. It di
 | [Gateways as witnesses](gateways-as-witnesses.md) | 5 | All were regressions that harmed clusters with true clocks. All are fixed, and four were checked again. |
 | Feeds and forecasts | 4 | Two are fixed and were checked again. [One regression](bugs/backlog-with-fresh-end-left-unchecked.md) and [one gap](bugs/reopened-with-refused-count.md) are open. |
 | Limits and keys | 2 | Both are fixed, and were not checked again. |
-| Recoveries, backups and budgets | 1 | [A secret came back under its other name](bugs/revoked-before-restore.md). It is fixed, and was not checked again. |
+| Recoveries, backups and budgets | 1 | [A secret came back under its other name](bugs/revoked-before-restore.md). It is fixed as the script shows it. |
+| That fix, writes during a recovery, and longer looks beside moves | 2 | [A renewed secret](bugs/renewed-secret-returns.md) and [incomplete counts](bugs/count-incomplete-beside-moves.md) are open. The script for the counts holds on a busy machine, where it makes fewer moves. |
 
 Once more, most finds in fixes were made by those fixes. The lesson of the witnesses is general: a cure for a rare fault must be weighed against the commoner fault that it makes matter.
 

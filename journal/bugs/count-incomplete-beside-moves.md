@@ -16,7 +16,7 @@ No complete count was wrong. The machine was busy and the writers go as fast as 
 **Test.** `SteadyMovesTest` has the same load on both sides. Its third count was incomplete without the fix.
 
 **It came back.** An unrelated change of timing made the test's eighth count incomplete. About seven looks in eight are in doubt there, so 40 in a row come once in some 200 searches. That one gave up after 3.5 s, with half of its promised time left.
-Giving it more time alone changed nothing, since the count of looks was what ended it. A search now looks until 6 s past its wait, and at most 200 times. The test is unchanged. This makes the fault rarer, and does not end it.
+Giving it more time alone changed nothing, since the count of looks was what ended it. A search now looks until 6 s past its wait, and at most 200 times. The test is unchanged. This makes the fault rarer, and does not end it. On idle cores the script made over 4,300 moves a second, and 6 of 810 counts were then incomplete, none of them wrong. So it is listed as open.
 
 **Cost.** Such a search takes more looks, and can still end incomplete if every look for 6 s is in doubt. Asking again only the shards that the sensors went to would end sooner, but would have to merge parts of different looks.
 
