@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.harbinger</groupId>
   <artifactId>harbinger-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Finds sensors whose current reading is in a range, without asking every sensor</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>harbinger-cli</artifactId>
   <description>The harbinger command</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>harbinger-cluster</artifactId>
   <description>Many Raft groups on shared threads, connections and fsyncs</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>harbinger-server</artifactId>
   <description>The index server process and its HTTP API</description>

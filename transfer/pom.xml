@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.harbinger</groupId>
     <artifactId>harbinger-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>harbinger-transfer</artifactId>
   <description>Imports and exports sensors, and fits models from reading history</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Harbinger
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     Finds sensors whose current reading is in a range, without asking every sensor. Any server answers any request.
     To begin, try `GET /v1/search?kind=bike-dock&lat=51.5&lon=-0.12&radius=2km&gte=5`.

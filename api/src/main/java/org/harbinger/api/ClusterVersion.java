@@ -15,7 +15,10 @@ public enum ClusterVersion {
     PUSHED_READINGS(8, "pushed readings"),
 
     /** Also the formats and rules that 0.4.0 corrects. */
-    SAFER_RULES(9, "the corrected rules of Harbinger 0.4");
+    SAFER_RULES(9, "the corrected rules of Harbinger 0.4"),
+
+    /** Also every format and rule that 0.5.0 adds or changes. */
+    RELEASE_0_5(10, "the formats and rules of Harbinger 0.5");
 
     public static final VersionRange SPOKEN =
             new VersionRange(values()[0].number, values()[values().length - 1].number);

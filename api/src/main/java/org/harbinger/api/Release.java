@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Which Harbinger this is. */
 public final class Release {
-    public static final String VERSION = "0.4.0";
+    public static final String VERSION = "0.5.0";
 
     /** How the operator's client names itself, with the newest {@link ClusterVersion} whose data it knows. */
     public static final String USER_AGENT =
