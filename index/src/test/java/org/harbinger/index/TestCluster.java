@@ -73,7 +73,7 @@ public final class TestCluster {
     public final Map<String, ClusterGeneration> marks = new HashMap<>();
 
     /** The cluster versions of the servers that start from now on. */
-    public VersionRange speaks = ClusterVersion.SPOKEN;
+    public VersionRange speaks;
 
     public record Transmission(long nanos, long seq) {}
 
@@ -84,15 +84,30 @@ public final class TestCluster {
 
     /** The same with three copies of every group, so that two failures strand one, and most servers lack it. */
     public static TestCluster withThreeCopies(long seed, int servers) {
-        return new TestCluster(new Simulation(seed), servers, Settings.DEFAULT.withReplicas(3, 3));
+        return new TestCluster(
+                new Simulation(seed), servers, Settings.DEFAULT.withReplicas(3, 3), ClusterVersion.SPOKEN);
+    }
+
+    /** The same as after an upgrade that is not finalized: today's servers, in a cluster that uses {@code version}. */
+    public static TestCluster upgradedFrom(int version, long seed, int servers) {
+        TestCluster cluster =
+                new TestCluster(new Simulation(seed), servers, Settings.DEFAULT, new VersionRange(version, version));
+        cluster.speaks = ClusterVersion.SPOKEN;
+        for (String server : cluster.running()) {
+            cluster.machine(server).crash();
+            cluster.start(server);
+            cluster.settle();
+        }
+        return cluster;
     }
 
     public TestCluster(Simulation sim, int servers) {
-        this(sim, servers, Settings.DEFAULT);
+        this(sim, servers, Settings.DEFAULT, ClusterVersion.SPOKEN);
     }
 
-    private TestCluster(Simulation sim, int servers, Settings settings) {
+    private TestCluster(Simulation sim, int servers, Settings settings, VersionRange speaks) {
         this.sim = sim;
+        this.speaks = speaks;
         IntStream.range(0, Math.min(3, servers)).forEach(n -> seeds.put("s" + n, "s" + n + ":1"));
         IntStream.range(0, servers).forEach(n -> start("s" + n));
         await(node("s0").createCluster(new Founding("hash", settings.withShardSensors(SHARD_SENSORS), 2)));

@@ -40,7 +40,7 @@ public final class Accounts {
             state.time = time.build();
             return List.of();
         }
-        if (state.saferRules) {
+        if (state.saferRules()) {
             time.setWallMs(entry.getAtMs());
             if (entry.hasClockError()) {
                 time.setClockError(entry.getClockError());
@@ -55,12 +55,12 @@ public final class Accounts {
         }
         UnrecordedMoves.date(state, entry.getMovesWereRecorded());
         if (entry.getUndates()) {
-            Misdating.undate(state, state.saferRules && entry.getSparesPushes());
+            Misdating.undate(state, state.saferRules() && entry.getSparesPushes());
         }
-        if (state.saferRules && entry.getGainedMs() > 0) {
+        if (state.saferRules() && entry.getGainedMs() > 0) {
             Misdating.allowForGain(state, entry.getGainedMs());
         }
-        if (state.saferRules && entry.getGatewayClocksCount() > 0) {
+        if (state.saferRules() && entry.getGatewayClocksCount() > 0) {
             Misdating.keepWitnesses(state, entry.getGatewayClocksList());
         }
         if (entry.getOutdatesAfterMs() != 0) {

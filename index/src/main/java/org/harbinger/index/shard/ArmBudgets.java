@@ -93,7 +93,7 @@ public final class ArmBudgets {
 
     /** Notes what a sensor may hold after a probe that may have reached it. */
     static void closed(ShardState state, int slot, Close close, OpenCharge charge) {
-        if (state.saferRules
+        if (state.saferRules()
                 && charge.hasArm()
                 && charge.getSkipped() > 0
                 && !origin(state, slot).isKnown()) {
@@ -121,7 +121,7 @@ public final class ArmBudgets {
         if (charge.hasArm()) {
             state.arms.setOrigin(
                     slot,
-                    state.saferRules ? placed(state, slot, close, charge) : placedByOlderRules(after, close, charge));
+                    state.saferRules() ? placed(state, slot, close, charge) : placedByOlderRules(after, close, charge));
         }
         forgetEndedArm(state, slot);
     }
@@ -140,7 +140,7 @@ public final class ArmBudgets {
      * For any other, a restore or a recovery would take that endpoint for a live arm's.
      */
     static void forgetEndedArm(ShardState state, int slot) {
-        if (state.saferRules && !state.table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)) {
+        if (state.saferRules() && !state.table.has(slot, SensorTable.REPORTS | SensorTable.REPORTING)) {
             state.arms.setOrigin(slot, origin(state, slot).at(0));
         }
     }
@@ -148,7 +148,7 @@ public final class ArmBudgets {
     /** Whether a probe through an arm's own gateway may have gone to the sensor under another endpoint than the arm did. */
     private static boolean misses(ShardState state, Origin arm, Close close, OpenCharge charge) {
         if (close.getEndpoint() == 0) {
-            return state.saferRules && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
+            return state.saferRules() && arm.endpoint() != 0 && close.getHeld() != Held.HELD_UNKNOWN;
         }
         if (arm.unplacedBoot() == Origin.ANY_BOOT && arm.endpoint() == Radio.ENDPOINT_WITHOUT_ARMS) {
             return close.getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS;
@@ -223,7 +223,7 @@ public final class ArmBudgets {
             abandonStray(state, slot);
         } else if (isStray(state, slot)
                 || isOverBudget(state, slot)
-                || (state.saferRules && isSwitchedOff(state, slot))) {
+                || (state.saferRules() && isSwitchedOff(state, slot))) {
             state.arms.setOrigin(slot, before.afterFailedTry());
         }
     }
@@ -295,7 +295,7 @@ public final class ArmBudgets {
     private static void presume(ShardState state, int slot, String gateway, int budget) {
         Origin before = origin(state, slot);
         Origin presumed = before.sentBy(gateway, budget).at(before.endpoint());
-        boolean doubted = state.saferRules && state.table.has(slot, SensorTable.REPORTS);
+        boolean doubted = state.saferRules() && state.table.has(slot, SensorTable.REPORTS);
         state.arms.setOrigin(slot, doubted ? presumed.orUnplaced(Origin.ANY_BOOT) : presumed);
         if (doubted && before.unseen().isUncounted()) {
             UnseenArms.assume(state, slot);
@@ -306,7 +306,7 @@ public final class ArmBudgets {
     private static void abandonStray(ShardState state, int slot) {
         abandon(state, slot);
         SensorTable table = state.table;
-        if (state.saferRules && table.has(slot, SensorTable.REPORTS)) {
+        if (state.saferRules() && table.has(slot, SensorTable.REPORTS)) {
             state.arms.setOrigin(slot, origin(state, slot).sentBy(table.gatewayId(slot), table.readsPerHour(slot)));
         }
     }

@@ -24,7 +24,7 @@ final class FalseStorms {
         if (anyRefused) {
             for (int slot : inStorms) {
                 state.arms.set(slot, null);
-                if (state.saferRules
+                if (state.saferRules()
                         && state.pushNumbers.isWaiting(slot)
                         && kind.accepts(forecaster.lastValue(slot), state.table.capacity(slot))) {
                     Pushes.show(state, slot);

@@ -24,9 +24,9 @@ final class Histories {
         Forecaster forecaster = state.contents.forecaster();
         byte[] model = withoutFalseEvidence(state, slot, uploaded, sparesUndated);
         long lastReadMillis = forecaster.lastReadMillis(slot);
-        Habits.LastValue end = state.saferRules ? Habits.lastValue(kind, model) : null;
+        Habits.LastValue end = state.saferRules() ? Habits.lastValue(kind, model) : null;
         boolean counts = true;
-        if (state.saferRules && saved.hasNewest() && takeOrder(state, slot, saved)) {
+        if (state.saferRules() && saved.hasNewest() && takeOrder(state, slot, saved)) {
             counts = NewestObservation.of(saved.getNewest()).isValue();
         } else if (end != null) {
             Observation seen = new Observation(
@@ -46,7 +46,7 @@ final class Histories {
         if (forecaster.lastReadMillis(slot) > lastReadMillis) {
             state.table.setFlag(slot, SensorTable.OUTDATED, false);
             state.pushNumbers.setWaiting(slot, false);
-            if (state.saferRules && counts) {
+            if (state.saferRules() && counts) {
                 ShownReadings.storeInService(state.table, slot);
             }
         }

@@ -26,7 +26,7 @@ final class ImpossibleValues {
         double last = forecaster.lastValue(slot);
         long lastMillis = forecaster.lastReadMillis(slot);
         boolean keepsLast =
-                state.saferRules && lastMillis > state.table.takenAtMillis(slot) && isPossible(state, slot, last);
+                state.saferRules() && lastMillis > state.table.takenAtMillis(slot) && isPossible(state, slot, last);
         boolean waiting = state.pushNumbers.isWaiting(slot);
         state.forgetReadings(slot);
         if (keepsLast) {

@@ -163,7 +163,7 @@ public final class LostLedgers {
         if (!command.getCautious()) {
             Accounts.distrust(state, floor, command.getKeepsReadings());
         } else if (floor > state.time.getSeqFloor() && state.writableToCell == state.contents.toCell()) {
-            Map<Integer, TimeInterval> outOfService = state.saferRules && command.getKeepsReadings()
+            Map<Integer, TimeInterval> outOfService = state.saferRules() && command.getKeepsReadings()
                     ? Map.of()
                     : outOfServiceBounds(state.table, command.getRestoredAtMs());
             distrustAll(state, floor, command.getKeepsReadings(), command.getKeepsMoveDates());
@@ -217,7 +217,7 @@ public final class LostLedgers {
         state.owe(slot, Math.max(knownMillis, assumedMillis), change);
         table.setFlag(slot, SensorTable.REPORTING, true);
         state.arms.set(slot, null);
-        if (state.saferRules) {
+        if (state.saferRules()) {
             restDevice(state, slot, change);
         }
     }
@@ -273,7 +273,7 @@ public final class LostLedgers {
         state.openCharges.remove(table.id(slot));
         table.setFlag(slot, SensorTable.CHARGED, false);
         state.setChargeSeq(slot, Math.max(state.highestSeq(slot) + LOST_CHARGES, seqFloor));
-        if (!state.saferRules || !keepsReadings) {
+        if (!state.saferRules() || !keepsReadings) {
             table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         }
         if (keepsReadings && table.seq(slot) != 0) {

@@ -57,7 +57,7 @@ public final class Misdating {
      * not hold then, which may be younger than the step, or of a cluster that the server had yet to join.
      */
     public static boolean missed(ShardState state, long sinceNanos, long sinceMillis, long nowMillis) {
-        return state.saferRules
+        return state.saferRules()
                 && state.heldSinceNanos - sinceNanos <= 0
                 && isOutside(state.time.getUndatedAtMs(), sinceMillis, nowMillis);
     }
@@ -75,7 +75,7 @@ public final class Misdating {
     static void undate(ShardState state, boolean sparesPushes) {
         state.time =
                 state.time.toBuilder().setUndatedAtMs(state.time.getWallMs()).build();
-        if (state.saferRules) {
+        if (state.saferRules()) {
             ClockSteps steps = state.time.getSteps();
             note(
                     state,
@@ -84,7 +84,7 @@ public final class Misdating {
                             .setFarBack(steps.getFarBack() + (sparesPushes ? 0 : 1)));
         }
         IntStream.range(0, state.table.slots())
-                .filter(state.saferRules ? state.table::isLive : state::owns)
+                .filter(state.saferRules() ? state.table::isLive : state::owns)
                 .forEach(slot -> undate(state, slot, sparesPushes));
     }
 
@@ -116,7 +116,7 @@ public final class Misdating {
         boolean far = parents.getFarBack() > own.getFarBack();
         boolean back = far || parents.getBack() > own.getBack();
         long gainedMillis = parents.getGainedMs() - own.getGainedMs();
-        if (!child.saferRules || (!back && gainedMillis <= 0)) {
+        if (!child.saferRules() || (!back && gainedMillis <= 0)) {
             return;
         }
         child.time = child.time.toBuilder().setWallMs(parents.getAtMs()).build();
@@ -156,7 +156,7 @@ public final class Misdating {
             state.table.setFlag(slot, SensorTable.OUTDATED, true);
             ReadingOrder.undate(state, slot);
             restsOnReading = false;
-        } else if (state.saferRules && !spared) {
+        } else if (state.saferRules() && !spared) {
             keepOrder(state, slot);
         }
         state.arms.set(slot, null);

@@ -30,7 +30,7 @@ final class ModelComparison {
     @Nullable
     Compare next(ShardState state) {
         SensorTable table = state.table;
-        if (!state.relearnt || !state.saferRules) {
+        if (!state.relearnt || !state.saferRules()) {
             listed = false;
             untaken.clear();
             return null;

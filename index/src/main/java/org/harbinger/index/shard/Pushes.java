@@ -141,24 +141,24 @@ final class Pushes {
         }
         double value = push.hasValue() ? Precision.asWritten(push.getValue()) : Double.NaN;
         if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
-            if (state.saferRules && push.getReopens()) {
+            if (state.saferRules() && push.getReopens()) {
                 Restatements.endClosure(state, slot, push.getAsOfMs());
             }
             return PushFate.PUSH_FATE_IMPOSSIBLE;
         }
         forgetIfMisdated(state, slot, nowMillis);
-        PushFate restated = state.saferRules ? Restatements.apply(state, slot, push, value, nowMillis) : null;
+        PushFate restated = state.saferRules() ? Restatements.apply(state, slot, push, value, nowMillis) : null;
         if (restated != null) {
             return restated;
         }
         if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
-            boolean contradicts = state.saferRules
+            boolean contradicts = state.saferRules()
                     ? !takeRepeat(state, slot, push, value, nowMillis)
                     : PointReadings.contradicts(state, slot, push, value);
             return contradicts ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
         }
         state.locationEpochs.correct(slot, nowMillis);
-        boolean newest = state.saferRules
+        boolean newest = state.saferRules()
                 ? take(state, slot, push, value, nowMillis)
                 : PointReadings.takePush(state, slot, push, value, nowMillis);
         return newest ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
@@ -295,7 +295,7 @@ final class Pushes {
     static Use note(ShardState state, int slot, Push push, double value) {
         long previousMillis = state.uplinks.lastMillis(slot);
         boolean repeats = value == state.contents.forecaster().lastValue(slot);
-        boolean sampled = !state.saferRules
+        boolean sampled = !state.saferRules()
                 ? state.uplinks.note(slot, push.getTakenAtMs(), repeats)
                 : state.contents.kind().family() == Family.TWO_STATE
                         ? state.uplinks.noteState(slot, push.getTakenAtMs(), repeats)

@@ -45,7 +45,7 @@ public final class Readings {
     private Readings() {}
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
-        if (state.saferRules) {
+        if (state.saferRules()) {
             takeAnswer(state, slot, close, charge);
         } else if (close.getRules() > ReleasedReadings.LAST_RULES) {
             PointReadings.learnAnswer(state, slot, close, charge);
@@ -57,7 +57,7 @@ public final class Readings {
 
     /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
     static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
-        if (state.saferRules) {
+        if (state.saferRules()) {
             return takeReport(state, slot, report, heardMillis);
         }
         return report.getRules() > ReleasedReadings.LAST_RULES
@@ -67,7 +67,7 @@ public final class Readings {
 
     /** Takes a report whose number is not the highest. If a push may have passed that, only its time shows whether it is new. */
     static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
-        if (!state.saferRules) {
+        if (!state.saferRules()) {
             PointReadings.learnPassedReport(state, slot, report, heardMillis);
         } else if (Pushes.hasPassedCharge(state, slot) || report.getSeq() <= state.table.lastSeq(slot)) {
             Observation seen = ifUsable(state, slot, report, reportIn(state, slot, Source.MIXED, report, heardMillis));
@@ -138,7 +138,7 @@ public final class Readings {
             state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
         }
         // Silence has chosen the value of a sensor that was free to report. A read of a muted one is a fair sample.
-        if (arm != null && arm.wasWatched() && !(state.saferRules && arm.isMuted(takenMillis))) {
+        if (arm != null && arm.wasWatched() && !(state.saferRules() && arm.isMuted(takenMillis))) {
             state.contents.forecaster().observe(slot, value, takenMillis);
         } else {
             state.contents.forecaster().learn(slot, value, takenMillis, seen.heardMillis());

@@ -213,7 +213,7 @@ final class Registrar {
     }
 
     private void spendIfShared(Registration row) {
-        if (state.saferRules && row.hasOwed()) {
+        if (state.saferRules() && row.hasOwed()) {
             LostLedgers.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
         }
         if (row.getRestsAnHour()) {
@@ -283,8 +283,8 @@ final class Registrar {
                 && carried.getKind().equals(state.kindSpec.getName())
                 && LocationEpochs.isSamePlace(carried, place);
         if (command.getNotesStays() && carried.hasPlace()) {
-            state.locationEpochs.placed(slot, carried, place, same, command.getAtMs(), state.saferRules);
-        } else if (state.saferRules && UnrecordedMoves.hasLostItsPlace(carried) && !state.time.getRecovering()) {
+            state.locationEpochs.placed(slot, carried, place, same, command.getAtMs(), state.saferRules());
+        } else if (state.saferRules() && UnrecordedMoves.hasLostItsPlace(carried) && !state.time.getRecovering()) {
             state.locationEpochs.set(slot, LocationEpochs.since(command.getAtMs()));
         }
         state.openCharges.computeIfPresent(
@@ -299,7 +299,7 @@ final class Registrar {
             table.setReading(slot, Double.NaN, 0, command.getAtMs(), 0);
             table.setMisses(slot, 0);
             forgetNewest(slot);
-        } else if (!same && state.saferRules && carried.hasPlace()) {
+        } else if (!same && state.saferRules() && carried.hasPlace()) {
             forgetNewest(slot);
         }
     }
@@ -318,7 +318,7 @@ final class Registrar {
         note(leaver.getId(), table.version(slot), Step.STEP_FROZEN, point(table.lat(slot), table.lon(slot)), null);
         table.setFlag(slot, SensorTable.FROZEN, true);
         Carried.Builder carried = carried(slot).toBuilder();
-        if (state.saferRules) {
+        if (state.saferRules()) {
             carried.setSteppedAtMs(state.time.getSteps().getAtMs());
         }
         return RowResult.newBuilder().setCarried(carried).build();

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
@@ -87,7 +88,8 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
                 .setTime(state.time)
                 .setCompared(state.compared)
                 .setRelearnt(state.relearnt)
-                .setSaferRules(state.saferRules)
+                .setSaferRules(state.saferRules())
+                .setRulesVersion(state.uses(ClusterVersion.RELEASE_0_5) ? state.rulesVersion : 0)
                 .setFenceRows(fences.size())
                 .setForecaster(ByteString.copyFrom(state.contents.forecaster().exportShared()))
                 .setCalibration(ByteString.copyFrom(state.contents.forecaster().exportCalibration()))

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.harbinger.api.Attributes;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.ArmedOdds;
@@ -79,8 +80,8 @@ public final class ShardState {
     long writableToCell;
     boolean awaitsActivation;
 
-    /** Whether the log has reached {@code ClusterVersion.SAFER_RULES}. It is stored, so every copy goes by the same rules. */
-    boolean saferRules;
+    /** The newest cluster version whose rules the log has reached, or 0 before 9. It is stored, so every copy goes by the same. */
+    int rulesVersion;
     /** See {@link Comparison}. Replicas may differ in it. */
     boolean compared;
     /** See {@link ModelComparison}. Replicas may differ in it. */
@@ -135,8 +136,9 @@ public final class ShardState {
         awaitsActivation = header.getAwaitsActivation();
         compared = header.getCompared();
         relearnt = header.getRelearnt();
-        saferRules = header.getSaferRules();
-        forecaster.learnBy(saferRules ? LearningRules.CURRENT : LearningRules.CREDULOUS);
+        rulesVersion =
+                header.getSaferRules() ? Math.max(ClusterVersion.SAFER_RULES.number(), header.getRulesVersion()) : 0;
+        forecaster.learnBy(saferRules() ? LearningRules.CURRENT : LearningRules.CREDULOUS);
         time = header.getTime();
         kindModel = header.getKindModel();
     }
@@ -196,9 +198,31 @@ public final class ShardState {
         return contents.fromCell() <= cell && cell < writableToCell;
     }
 
-    /** Call it before the first entry of that version is applied. */
+    /** Whether entries are now applied by the rules of {@code version}, which is 9 or later. */
+    public boolean uses(ClusterVersion version) {
+        return rulesVersion >= version.number();
+    }
+
+    boolean saferRules() {
+        return uses(ClusterVersion.SAFER_RULES);
+    }
+
+    /** Converts the state to the rules of {@code version} and all before it. Call it before the first such entry is applied. */
+    void takeRules(ClusterVersion version) {
+        if (!saferRules()) {
+            takeSaferRules();
+        }
+        if (version == ClusterVersion.RELEASE_0_5 && !uses(version)) {
+            takeRulesOfVersion10();
+        }
+    }
+
+    private void takeRulesOfVersion10() {
+        rulesVersion = ClusterVersion.RELEASE_0_5.number();
+    }
+
     void takeSaferRules() {
-        saferRules = true;
+        rulesVersion = ClusterVersion.SAFER_RULES.number();
         contents.forecaster().learnBy(LearningRules.CURRENT);
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
         Restatements.noteEarlierPushes(this);
@@ -208,8 +232,8 @@ public final class ShardState {
 
     /** For a sensor whose readings came without their order. */
     void inferOrder(int slot) {
-        newest.set(slot, saferRules ? InferredOrder.of(this, slot) : null);
-        if (saferRules) {
+        newest.set(slot, saferRules() ? InferredOrder.of(this, slot) : null);
+        if (saferRules()) {
             pushNumbers.setLastReport(slot, null);
         }
     }
@@ -265,7 +289,7 @@ public final class ShardState {
         if (sameKind && !carried.getModel().isEmpty()) {
             contents.forecaster().importModel(slot, carried.getModel().toByteArray());
         }
-        if (saferRules && sameKind && carried.hasNewest()) {
+        if (saferRules() && sameKind && carried.hasNewest()) {
             newest.set(slot, NewestObservation.of(carried.getNewest()));
         } else {
             inferOrder(slot);
@@ -356,7 +380,7 @@ public final class ShardState {
     /** Keeps a sensor's last reading from verifying anything. The old rules also forget when it said that it is out of service. */
     void unvouch(int slot) {
         table.setReading(slot, table.value(slot), table.seq(slot), table.takenAtMillis(slot), 0);
-        if (!saferRules) {
+        if (!saferRules()) {
             table.setOutOfServiceTime(slot, TimeInterval.UNKNOWN);
         }
     }

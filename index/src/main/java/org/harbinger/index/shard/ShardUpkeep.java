@@ -1,6 +1,7 @@
 package org.harbinger.index.shard;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.cluster.Group;
@@ -48,7 +49,8 @@ final class ShardUpkeep {
     private void showDuePushes(ShardState state) {
         List<String> due = Pushes.due(state, clock.wallMillis());
         // A shard changes its rules at an entry, and dates UnrecordedMoves by that. A quiet one may log none for days.
-        boolean awaitsRules = !state.saferRules && context.versions().has(ClusterVersion.SAFER_RULES);
+        boolean awaitsRules = Stream.of(ClusterVersion.SAFER_RULES, ClusterVersion.RELEASE_0_5)
+                .anyMatch(rules -> !state.uses(rules) && context.versions().has(rules));
         if (!due.isEmpty() || awaitsRules) {
             Observe.Builder observe = Observe.newBuilder().addAllDue(due);
             var _ = group.propose(

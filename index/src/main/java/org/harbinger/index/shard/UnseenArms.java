@@ -49,7 +49,7 @@ public final class UnseenArms {
 
     /** The sensor's next probe then carries an arm or a cancel, whose outcome {@link ArmBudgets} acts on. */
     static void assume(ShardState state, int slot) {
-        if (!state.saferRules) {
+        if (!state.saferRules()) {
             return;
         }
         SensorTable table = state.table;
@@ -82,7 +82,7 @@ public final class UnseenArms {
         if (unseen == UnseenArm.POSSIBLE && state.table.has(slot, SensorTable.REPORTING)) {
             return 0; // Half of its share is kept back already, for an arm that it has not been seen to hold.
         }
-        boolean historyWasLost = unseen != UnseenArm.NONE || (state.saferRules && state.time.getVersionFloor() > 0);
+        boolean historyWasLost = unseen != UnseenArm.NONE || (state.saferRules() && state.time.getVersionFloor() > 0);
         return historyWasLost
                 ? Math.ceilDiv(budget * SharedBudget.ABANDONED_ARM_CONTACTS, Sensor.MAX_READS_PER_HOUR)
                 : 0;

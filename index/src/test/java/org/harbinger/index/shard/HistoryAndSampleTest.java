@@ -94,7 +94,7 @@ class HistoryAndSampleTest {
 
     @Test
     void anOldLogEntryIsAppliedAsOtherReplicasHaveAppliedIt() {
-        state.saferRules = false;
+        state.rulesVersion = 0;
         answer(sample(300_000).setRules(2), END_MILLIS + 1_000);
 
         assertThat(forecaster.lastReadMillis(0)).isEqualTo(END_MILLIS - 299_000);

@@ -345,7 +345,7 @@ class ServiceOrderTest {
     }
 
     private void say(boolean reported, Ending ending, long ageMillis) {
-        if (saferRules && rules == Readings.RULES && !state.saferRules) {
+        if (saferRules && rules == Readings.RULES && !state.saferRules()) {
             state.takeSaferRules();
         }
         nowMillis += 30_000;
