@@ -117,6 +117,12 @@ public interface Admin {
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 
     /**
+     * The same for a rescue, whose servers are copies that reach no other server and no gateway. They can never become a second
+     * cluster, so they may go on however few they are.
+     */
+    CompletableFuture<List<String>> forceRecoveryOfCopies(List<String> lostServers);
+
+    /**
      * Prepares for a backup to be loaded: every sensor, present or future, starts with its
      * budget spent and numbers its readings above any that the backed-up cluster can have reached since.
      *

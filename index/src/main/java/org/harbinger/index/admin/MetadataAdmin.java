@@ -275,6 +275,11 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
+    public CompletableFuture<List<String>> forceRecoveryOfCopies(List<String> lostServers) {
+        return forceRecovery(lostServers);
+    }
+
+    @Override
     public CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion, boolean takesOver) {
         return Futures.attempt(() -> restores.distrustAll(highestSeq, highestVersion, takesOver));
     }
