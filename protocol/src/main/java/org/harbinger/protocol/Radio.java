@@ -22,7 +22,8 @@ public interface Radio {
 
     /**
      * Does what may delay a transmission, such as looking up a name, without contacting the sensor. A probe joins the queue
-     * only when this has ended, within a bounded time and on any thread, so its deadline and airtime are judged afterwards.
+     * only when this has ended, on any thread, so its deadline and airtime are judged afterwards. If the deadline comes first, the
+     * probe is not sent and costs nothing. The sensor then counts as silent, and the cluster's status names it.
      */
     default CompletableFuture<?> prepare(String sensor) {
         return CompletableFuture.allOf();

@@ -54,6 +54,11 @@ public final class Relay implements Receiver {
     private static final int MOST_REQUEST_BYTES = 1 << 20;
     private static final int MOST_WAITING_REPORTS = 4_096;
 
+    /** Servers charge for an expired probe, and send another at once. This result costs nothing, and makes them back off. */
+    private static final Radio.Reply UNPREPARED = unsent(Result.RESULT_UNKNOWN_SENSOR)
+            .withProblem(
+                    "the read was not sent, since getting ready for it, such as looking up the device's name, took past its deadline");
+
     private final String gateway;
     private final Clock clock;
     private final SuspendWatch suspends;
@@ -104,7 +109,9 @@ public final class Relay implements Receiver {
         final Key key;
         final long deadlineMillis;
         final Asker asker;
+        boolean isPreparing;
         boolean finished;
+        Radio.Reply ifExpired = unsent(Result.RESULT_EXPIRED);
 
         Job(Probe probe, Asker asker) {
             this.probe = probe;
@@ -115,6 +122,13 @@ public final class Relay implements Receiver {
 
         long deadlineMillis() {
             return deadlineMillis;
+        }
+
+        /** True for the first to come, of the radio and the deadline. */
+        boolean endPreparing() {
+            boolean was = isPreparing;
+            isPreparing = false;
+            return was;
         }
     }
 
@@ -278,6 +292,13 @@ public final class Relay implements Receiver {
         }
         CompletableFuture<?> prepared = radio.prepare(probe.getSensor());
         if (!prepared.isDone()) {
+            job.isPreparing = true;
+            job.ifExpired = UNPREPARED;
+            loop.schedule((job.deadlineMillis - nowMillis) * 1_000_000, () -> {
+                if (job.endPreparing()) {
+                    report(job, UNPREPARED);
+                }
+            });
             var _ = prepared.whenComplete((_, _) -> loop.execute(() -> enqueueLate(job)));
         } else if (!enqueue(job)) {
             refusals.addOutcomes(finish(job, unsent(Result.RESULT_BUSY)));
@@ -285,8 +306,11 @@ public final class Relay implements Receiver {
     }
 
     private void enqueueLate(Job job) {
+        if (!job.endPreparing()) {
+            return;
+        }
         if (nowMillis() >= job.deadlineMillis) {
-            report(job, unsent(Result.RESULT_EXPIRED));
+            report(job, UNPREPARED);
         } else if (!enqueue(job)) {
             report(job, unsent(Result.RESULT_BUSY));
         }
@@ -320,7 +344,7 @@ public final class Relay implements Receiver {
 
     private void transmit(Job job) {
         if (nowMillis() >= job.deadlineMillis) {
-            report(job, unsent(Result.RESULT_EXPIRED));
+            report(job, job.ifExpired);
             return;
         }
         long latestNanos = clock.monotonicNanos() + radio.sendDelayMillis() * 1_000_000;

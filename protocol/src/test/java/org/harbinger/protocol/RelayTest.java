@@ -138,9 +138,28 @@ class RelayTest {
 
         bench.runMillis(5_000);
         assertThat(bench.sentSeqs).allMatch(seq -> seq >= 20);
-        assertThat(bench.count(Result.RESULT_EXPIRED)).isEqualTo(20);
+        assertThat(bench.count(Result.RESULT_UNKNOWN_SENSOR)).isEqualTo(20);
         assertThat(bench.count(Result.RESULT_BUSY)).isEqualTo(40 - bench.sentSeqs.size());
         assertThat(bench.outcomes()).hasSize(60);
+    }
+
+    @Test
+    void aProbeThatTheRadioNeverGetsReadyForEndsAtItsDeadlineUnpaidAndNamed() {
+        Bench bench = new Bench();
+        bench.prepared = new CompletableFuture<>();
+        bench.ask("g1", List.of(bench.probe(1, 2_000)));
+        bench.runMillis(2_100);
+
+        assertThat(bench.outcomes()).singleElement().satisfies(outcome -> {
+            assertThat(outcome.getResult()).isEqualTo(Result.RESULT_UNKNOWN_SENSOR);
+            assertThat(outcome.getProblem()).contains("not sent", "deadline");
+        });
+        assertThat(bench.reports.getLast().getSettledMs()).isGreaterThanOrEqualTo(2_000);
+
+        bench.prepared.complete(null);
+        bench.runMillis(1_000);
+        assertThat(bench.sentSeqs).isEmpty();
+        assertThat(bench.outcomes()).hasSize(1);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Sensor;
@@ -58,6 +59,35 @@ class SensorProblemsTest {
         demandFor(sensor, 3_600);
 
         assertThat(offers).isBetween(4, 20);
+    }
+
+    @Test
+    void shouldChargeNothingAndBackOffAndNameTheSensorIfTheRadioIsNeverReadyInTime() {
+        restart("north", new Radio() {
+            @Override
+            public boolean reaches(String id) {
+                return true;
+            }
+
+            @Override
+            public CompletableFuture<?> prepare(String id) {
+                offers++;
+                CompletableFuture<?> ready = new CompletableFuture<>();
+                cluster.sim.after(Duration.ofSeconds(5), () -> ready.complete(null));
+                return ready;
+            }
+
+            @Override
+            public void transmit(String id, long seq, Consumer<Reply> done) {
+                throw new AssertionError("its deadline has passed");
+            }
+        });
+        cluster.await(cluster.registry().put(sensor));
+        demandFor(sensor, 3_600);
+
+        assertThat(offers).isBetween(4, 20);
+        assertThat(cluster.await(cluster.registry().get("d")).readsLeft()).isEqualTo(Ledger.BURST);
+        assertThat(problems()).singleElement().asString().contains("the read was not sent", "Sensors: d.");
     }
 
     @Test
