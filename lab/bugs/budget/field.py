@@ -251,7 +251,9 @@ class Field(Rig):
         new = name not in self.ports
         address = f"127.0.0.1:{self.ports.setdefault(name, GATEWAY_PORT - len(self.ports))}"
         open(f"{self.folder}/{name}.log", "w").close()
-        self._spawn(name, "gateway", name, "--devices", name + ".csv", "--address", address, *more)
+        self._spawn(
+            name, "gateway", name, "--measures-on-request", "--devices", name + ".csv", "--address", address, *more
+        )
         until(lambda: "ready" in open(f"{self.folder}/{name}.log").read(), "the gateway")
         if new:
             self.write("PUT", "/v1/gateways/" + name, {"address": address, "reads_per_s": 50})

@@ -32,7 +32,7 @@ with Field() as field:
     arm(field, dock)
 
     standby = f"127.0.0.1:{PROXY_PORT}"
-    field._spawn("standby", "gateway", "g", "--devices", "g.csv", "--address", standby)
+    field._spawn("standby", "gateway", "g", "--measures-on-request", "--devices", "g.csv", "--address", standby)
     until(lambda: "ready" in open(field.folder + "/standby.log").read(), "the standby")
     field.write("PUT", "/v1/gateways/g", {"address": standby, "reads_per_s": 50})
     if CONTROL:

@@ -45,7 +45,12 @@ with OneServer() as rig:
         measured.append(time.time())
         return 12
 
-    read_device(rig, reply, f"id,kind,lat,lon,url\nd1,bike-dock,51.5,-0.12,http://127.0.0.1:{PROXY_PORT}/state\n")
+    read_device(
+        rig,
+        reply,
+        f"id,kind,lat,lon,url\nd1,bike-dock,51.5,-0.12,http://127.0.0.1:{PROXY_PORT}/state\n",
+        "--measures-on-request",
+    )
 
     def row():
         return search(rig, "kind=bike-dock&gte=5&max_age_s=20&wait_ms=4000")["d1"]

@@ -27,7 +27,17 @@ with OneServer() as rig:
     serve(DEVICE_PORT, Device)
     with open(rig.folder + "/devices.csv", "w") as file:
         file.write(f"id,url\ndock,{DEVICE_URL}\n")
-    spawn(rig, "g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+    spawn(
+        rig,
+        "g",
+        "gateway",
+        "g",
+        "--measures-on-request",
+        "--devices",
+        "devices.csv",
+        "--address",
+        f"127.0.0.1:{GATEWAY_PORT}",
+    )
     await_ready(rig, "g")
     rig.add_gateway()
     rig.must("PUT", "/v1/sensors/dock", {"kind": "bike-dock", "gateway": "g", "lat": 51.5, "lon": -0.12})

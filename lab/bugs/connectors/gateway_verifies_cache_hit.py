@@ -49,7 +49,17 @@ with OneServer() as rig:
             "id,kind,lat,lon,url\n"
             + "".join(f"{id},bike-dock,51.5,-0.12,http://127.0.0.1:{DEVICE_PORT}/{id}\n" for id in HEADERS)
         )
-    spawn(rig, "g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+    spawn(
+        rig,
+        "g",
+        "gateway",
+        "g",
+        "--measures-on-request",
+        "--devices",
+        "devices.csv",
+        "--address",
+        f"127.0.0.1:{GATEWAY_PORT}",
+    )
     await_ready(rig, "g")
     rig.add_gateway()
     assert rig.command("import", "devices.csv", "--gateway", "g")[0] == 0

@@ -30,7 +30,7 @@ with OneServer() as rig:
             time.sleep(2.5)
         return {"out_of_service": True} if slow else 11
 
-    read_device(rig, reply, f"id,kind,lat,lon,url\nd1,bike-dock,51.5,-0.12,{DEVICE_URL}\n")
+    read_device(rig, reply, f"id,kind,lat,lon,url\nd1,bike-dock,51.5,-0.12,{DEVICE_URL}\n", "--measures-on-request")
 
     def strict():
         return search(rig, "kind=bike-dock&gte=5&confidence=1&wait_ms=4000")["d1"]

@@ -58,7 +58,16 @@ def check():
         threading.Thread(target=serve_coap, args=(rig.values, rig.contacts, conditions), daemon=True).start()
         with open(rig.folder + "/devices.csv", "w") as file:
             file.write("id,url\n" + "".join(f"{id},coap://127.0.0.1:{DEVICE_PORT}/{id}\n" for id in ids))
-        rig._spawn("g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+        rig._spawn(
+            "g",
+            "gateway",
+            "g",
+            "--measures-on-request",
+            "--devices",
+            "devices.csv",
+            "--address",
+            f"127.0.0.1:{GATEWAY_PORT}",
+        )
         rig.add_gateway(paused=True)
         register(
             rig,

@@ -26,7 +26,16 @@ def check():
         rig.values.update(dict.fromkeys(slow, 12))
         with open(rig.folder + "/slow.csv", "w") as file:
             file.write("id,url\n" + "".join(f"{id},http://127.0.0.1:{DEVICE_PORT}/{id}\n" for id in slow))
-        rig._spawn("slow", "gateway", "slow", "--devices", "slow.csv", "--address", f"127.0.0.1:{PROXY_PORT}")
+        rig._spawn(
+            "slow",
+            "gateway",
+            "slow",
+            "--measures-on-request",
+            "--devices",
+            "slow.csv",
+            "--address",
+            f"127.0.0.1:{PROXY_PORT}",
+        )
         until(lambda: "ready" in open(rig.folder + "/slow.log").read(), "the slow gateway")
         rig.must("PUT", "/v1/gateways/slow", {"address": f"127.0.0.1:{PROXY_PORT}", "reads_per_s": 2})
         register(

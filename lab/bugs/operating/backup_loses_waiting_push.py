@@ -52,6 +52,7 @@ with Lone() as rig, socket.create_server(("127.0.0.1", DEVICE_PORT)) as device:
         "g",
         "gateway",
         "g",
+        "--measures-on-request",
         "--devices",
         "devices.csv",
         "--address",

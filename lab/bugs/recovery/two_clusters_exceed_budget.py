@@ -39,7 +39,16 @@ def restart_gateway(rig):
     rig.signal(1, "STOP")
     if not CONTROL:
         rig.kill("g")
-        rig._spawn("g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+        rig._spawn(
+            "g",
+            "gateway",
+            "g",
+            "--measures-on-request",
+            "--devices",
+            "devices.csv",
+            "--address",
+            f"127.0.0.1:{GATEWAY_PORT}",
+        )
         until(lambda: rig.read("g.log").count("ready") > starts, "the gateway")
     time.sleep(25)
     rig.signal(1, "CONT")

@@ -70,6 +70,8 @@ def start_slow_gateway(rig, values, *options):
     serve(DEVICE_PORT, Device)
     with open(rig.folder + "/devices.csv", "w") as file:
         file.write("id,url\n" + "".join(f"{id},http://127.0.0.1:{DEVICE_PORT}/{id}\n" for id in values))
+    if not any(isinstance(value, dict) and "time" in value for value in values.values()):
+        options += ("--measures-on-request",)
     rig._spawn("g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}", *options)
     until(lambda: "ready" in open(rig.folder + "/g.log").read(), "the gateway")
     rig.add_gateway()

@@ -51,7 +51,9 @@ with Rig(3, "300m") as rig:
     flags = [f"-DSTART={time.monotonic_ns()}L", "-DRATE=" + RATE, "-shared", "-fPIC", "-o", library]
     need(subprocess.run(["cc", *flags, "-xc", "-"], input=SLEW, text=True).returncode == 0, "it needs cc")
     os.environ["LD_PRELOAD"] = library
-    rig._spawn("h", "gateway", "h", "--devices", "devices.csv", "--address", f"127.0.0.1:{BASE + 23}")
+    rig._spawn(
+        "h", "gateway", "h", "--measures-on-request", "--devices", "devices.csv", "--address", f"127.0.0.1:{BASE + 23}"
+    )
     del os.environ["LD_PRELOAD"]
     until(lambda: "ready" in open(rig.folder + "/h.log").read(), "the gateway", 30)
     rig.must("PUT", "/v1/gateways/h", {"address": f"127.0.0.1:{BASE + 23}", "reads_per_s": 50})

@@ -34,7 +34,9 @@ def start_fast(rig):
         FAKETIME_FORCE_MONOTONIC_FIX="0",
         NO_FAKE_STAT="1",
     )
-    rig._spawn("h", "gateway", "h", "--devices", "devices.csv", "--address", f"127.0.0.1:{BASE + 23}")
+    rig._spawn(
+        "h", "gateway", "h", "--measures-on-request", "--devices", "devices.csv", "--address", f"127.0.0.1:{BASE + 23}"
+    )
     del os.environ["LD_PRELOAD"]
 
 
@@ -59,7 +61,16 @@ with Rig(1, "300m") as rig:
     rig.start(1)
     until(lambda: rig.call("GET", "/v1/search?kind=bike-dock&gte=5&wait_ms=0")[1].get("complete"), "the server")
     time.sleep(5)
-    rig._spawn("g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+    rig._spawn(
+        "g",
+        "gateway",
+        "g",
+        "--measures-on-request",
+        "--devices",
+        "devices.csv",
+        "--address",
+        f"127.0.0.1:{GATEWAY_PORT}",
+    )
     time.sleep(10)
     print("After:", after := row(rig, "pushed"))
     print([line for line in open(rig.folder + "/1.log") if "clock" in line])

@@ -45,7 +45,16 @@ with Rig(1, "300m") as rig:
     if swap := os.environ.get("SWAP"):
         rig.kill("g")
         rigs.HARBINGER, own = swap, rigs.HARBINGER
-        rig._spawn("g", "gateway", "g", "--devices", "devices.csv", "--address", f"127.0.0.1:{GATEWAY_PORT}")
+        rig._spawn(
+            "g",
+            "gateway",
+            "g",
+            "--measures-on-request",
+            "--devices",
+            "devices.csv",
+            "--address",
+            f"127.0.0.1:{GATEWAY_PORT}",
+        )
         rigs.HARBINGER = own
         time.sleep(40)
         rig.kill(1)

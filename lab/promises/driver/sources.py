@@ -32,7 +32,8 @@ class Sources:
         with open(self.cluster.folder + "/devices.csv", "w") as file:
             print("id,url,device,value_path,measures_on_request", file=file)
             for id, device in fleet.DEVICE_OF.items():
-                print(id, devices.URL + device, ",," if id == device else f"{device},/{id},true", sep=",", file=file)
+                alone = ",," + str(not device.startswith("timed")).lower()
+                print(id, devices.URL + device, alone if id == device else f"{device},/{id},true", sep=",", file=file)
         broker = shutil.which("mosquitto", path=os.environ["PATH"] + ":/usr/sbin") or "mosquitto"
         self._processes["broker"] = self.cluster.spawn("broker", "", broker, "-p", BROKER_PORT)
         self.renew_keys()

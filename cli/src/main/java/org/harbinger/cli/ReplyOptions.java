@@ -44,7 +44,8 @@ final class ReplyOptions {
 
     @Option(
             names = "--measures-on-request",
-            description = "The devices take a new reading for each request, so their replies can verify a match.")
+            description =
+                    "The devices take a new reading for each request, with no cache in front of them. Without this, no reply verifies a match.")
     boolean measuresOnRequest;
 
     Map<String, Device> read(Source list) throws IOException {

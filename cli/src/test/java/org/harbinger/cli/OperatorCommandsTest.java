@@ -158,8 +158,8 @@ class OperatorCommandsTest {
                 folder.resolve("docks.csv"),
                 "id,lat,lon,url\nd1,51.5,0,http://127.0.0.1:"
                         + device.getAddress().getPort());
-        Process gateway =
-                start("gateway south --devices docks.csv --address 127.0.0.1:0").start();
+        Process gateway = start("gateway south --devices docks.csv --address 127.0.0.1:0 --measures-on-request")
+                .start();
         try (BufferedReader output = gateway.inputReader(StandardCharsets.UTF_8)) {
             run(
                     0,

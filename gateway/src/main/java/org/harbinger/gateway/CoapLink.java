@@ -340,7 +340,7 @@ final class CoapLink implements DeviceLink, AutoCloseable {
         if (critical.isPresent()) {
             return Answer.flawed("the reply has the unknown critical CoAP option " + critical.getAsInt());
         }
-        if (!response.isSuccess() || response.getCode() == CoAP.ResponseCode.CONTINUE) {
+        if (response.getCode() != CoAP.ResponseCode.CONTENT) {
             return Answer.flawed("the reply has the CoAP code " + response.getCode());
         }
         if (options.hasBlock2()

@@ -33,6 +33,10 @@ public final class DeviceRadio implements Radio, AutoCloseable {
     /** For a thread to start and a connection to open. With only slow devices, it leaves the two thirds of the rate that shards plan for. */
     private static final long SEND_DELAY_MILLIS = 500;
 
+    static final String UNDECLARED = "no reply can verify a match, since measures_on_request is not set";
+    static final String STORED =
+            "the reply cannot verify a match, since it may be a stored one: it has an age, a cache's header, or came apart from its CoAP acknowledgement";
+
     private static final Reply BUSY = new Reply(Result.RESULT_BUSY, 0, OptionalLong.empty());
     private static final Reply UNLISTED = new Reply(Result.RESULT_UNKNOWN_SENSOR, 0, OptionalLong.empty());
 
@@ -221,6 +225,13 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 .orElse(Reply.NONE);
     }
 
+    /** For the cluster's status. It would fill the log, which names the undeclared devices with each list. */
+    private static Reply withWhyUnverified(Reply reply, Device device) {
+        return reply.result() == Result.RESULT_STALE_READING && reply.problem().isEmpty()
+                ? reply.withProblem(device.format().measuresOnRequest() ? STORED : UNDECLARED)
+                : reply;
+    }
+
     private interface Asking {
         Reply ask(Device device, long sentMillis) throws IOException;
     }
@@ -251,7 +262,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
             } else if (reply.result() == Result.RESULT_NO_REPLY) {
                 LOG.info("No reply from {}", sensor);
             }
-            return reply;
+            return withWhyUnverified(reply, device);
         } catch (MessageIds.NoneFree e) {
             LOG.debug("Cannot ask {} yet", sensor, e);
             return BUSY;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Devices {
     private static final Logger LOG = LoggerFactory.getLogger(Devices.class);
+    private static final int MOST_NAMED = 20;
 
     /** What a request for a URL comes to, however that is spelt. */
     private record Resource(boolean coap, String host, int port, String path, List<String> query) {}
@@ -49,6 +51,22 @@ final class Devices {
                         sharers.getFirst());
             }
         });
+        undeclaredWarning().ifPresent(LOG::warn);
+    }
+
+    /** Names the first of the devices that can verify no match. */
+    Optional<String> undeclaredWarning() {
+        List<String> ids = bySensor.keySet().stream()
+                .filter(id -> !Objects.requireNonNull(of(id)).format().measuresOnRequest())
+                .sorted()
+                .toList();
+        return ids.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "These devices cannot verify a match, since measures_on_request is not set for them: "
+                                + String.join(", ", ids.subList(0, Math.min(ids.size(), MOST_NAMED)))
+                                + (ids.size() > MOST_NAMED ? " and " + (ids.size() - MOST_NAMED) + " more" : "")
+                                + ". Set it for each that takes a new reading for every request, with no cache in front of it.");
     }
 
     @Nullable

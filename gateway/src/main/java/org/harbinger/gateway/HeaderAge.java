@@ -18,27 +18,22 @@ final class HeaderAge {
     /** The warnings from 100 to 199 are about freshness (RFC 7234, 5.5). */
     private static final Pattern STALE_WARNING = Pattern.compile("(^|\",)\\s*+1\\d\\d\\b");
 
-    /** A cache need not send an age, and may write a new date. Then only a header such as these tells of it. Names are in lower case, with hyphens. */
-    private static final Pattern CACHE_REPORT = Pattern.compile(
-            "(?!(.*-)?(no|not|un|skip|bypass|disable)-?cached?$).*cached?(-?(status|state|result|hit|remote|lookup))?");
+    /** A cache need not send an age, and may write a new date. Then only a header's name tells of it. Cache-Control only instructs caches. */
+    private static final Pattern ABOUT_A_CACHE = Pattern.compile("(?!.*cache-control$).*cach.*");
 
     /** Says that the device was asked, or that nothing is cached. */
     private static final String MISS_WORD =
             "(miss|pass|passthrough|bypass(ed)?|skip(ped)?|expired|dynamic|private|disabled?|off"
-                    + "|(no|not|non|un)[ _-]?(store|cache|cached|cacheable)|config_nocache|client_refresh_miss|refresh_modified"
-                    + "|none(/unknown)?|n/a|no|false|0)";
+                    + "|(no|not|non|un)[ _-]?(store|cache|cached|cacheable)|config_nocache|(client_)?refresh_miss"
+                    + "|refresh_modified|private_nostore|none(/unknown)?|n/a)";
 
-    /** How one cache says that it asked the device: in a word, or by RFC 9211's {@code fwd}. Any other report counts as a hit. */
-    private static final Pattern MISS =
-            Pattern.compile("(?i)(tcp_)?" + MISS_WORD + "([_/:-]" + MISS_WORD + ")?(\\s[^;]*)?|.*;\\s*fwd=.*|");
+    /** All that one cache may say, if it has asked the device: a word and its own name, or RFC 9211's {@code fwd}. */
+    private static final Pattern MISS = Pattern.compile("(?i)(tcp_)?" + MISS_WORD + "(/200)?( from [\\w.:-]+)?"
+            + "|[^;]+; *fwd=[a-z-]+(; *(fwd-status=200|stored|ttl=-?\\d+|(hit|collapsed)=\\?0))*");
 
-    /** A miss in a vendor's own words, as in {@code cp3030 miss} or {@code TCP_REFRESH_MISS}, with no word for a stored copy. */
-    private static final Pattern WORDY_MISS =
-            Pattern.compile("(?i)(?!.*(hit|stale|old|updating|=))(.*[^a-z])?miss([^a-z].*)?");
-
-    /** A cache that has forwarded a request may still answer from its store, or a parent's, or with the answer to an earlier request. */
-    private static final Pattern REUSED = Pattern.compile(
-            "(?i)(?<![\\w.=-])(tcp_\\w*)?(hit|stale)(?![\\w.=-])|;\\s*((hit|collapsed)(?!=\\?0)|fwd-status=(?!200))");
+    /** A number or a flag means nothing without its header's name. */
+    private static final Pattern MISS_BY_NAME = Pattern.compile(
+            "(?i)x-cache-hits: 0(, *0)*|x-cache(d|-hit)?: (0|false|no)|x-(no-?cache|uncached): (1|true|yes)");
 
     private HeaderAge() {}
 
@@ -51,7 +46,7 @@ final class HeaderAge {
         if (!headers.contains(HttpHeaderNames.AGE)) {
             if (headers.getAll(HttpHeaderNames.WARNING).stream().anyMatch(STALE_WARNING.asPredicate())) {
                 ages.add(UNREADABLE_MILLIS);
-            } else if (headers.entries().stream().anyMatch(HeaderAge::showsHit)) {
+            } else if (headers.entries().stream().anyMatch(HeaderAge::mayShowHit)) {
                 ages.add(headers.contains(HttpHeaderNames.LAST_MODIFIED) ? 0 : UNREADABLE_MILLIS);
             }
         }
@@ -80,15 +75,12 @@ final class HeaderAge {
                 .max();
     }
 
-    private static boolean showsHit(Map.Entry<String, String> header) {
+    private static boolean mayShowHit(Map.Entry<String, String> header) {
         String name = header.getKey().toLowerCase(Locale.ROOT).replace('_', '-');
-        if (CACHE_REPORT.matcher(name).matches()) {
-            return REUSED.matcher(header.getValue()).find()
-                    || !Stream.of(header.getValue().split(",", -1))
-                            .map(String::strip)
-                            .allMatch(MISS.asMatchPredicate().or(WORDY_MISS.asMatchPredicate()));
-        }
-        return (name.matches(".*cache-?hits") && header.getValue().matches(".*[1-9].*"))
-                || (name.matches(".*cache-?info") && header.getValue().matches("(?i)cached\\b.*"));
+        return ABOUT_A_CACHE.matcher(name).matches()
+                && !MISS_BY_NAME.matcher(name + ": " + header.getValue()).matches()
+                && !Stream.of(header.getValue().split(",", -1))
+                        .map(String::strip)
+                        .allMatch(MISS.asMatchPredicate());
     }
 }

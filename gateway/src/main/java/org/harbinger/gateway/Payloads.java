@@ -64,8 +64,9 @@ final class Payloads {
         if (takenMillis.isPresent()) {
             return timed(value, format, takenMillis.getAsLong(), ageMillis, sentMillis, receivedMillis);
         }
-        boolean onRequest = ageMillis.isEmpty() && (format.measuresOnRequest() || !format.hasPath());
-        return onRequest ? Reply.fresh(value) : aged(value, ageMillis.orElse(0));
+        return format.measuresOnRequest() && ageMillis.isEmpty()
+                ? Reply.fresh(value)
+                : aged(value, ageMillis.orElse(0));
     }
 
     /** Two wall clocks cannot show that a value was measured on request, so a time only ever counts against that. */
@@ -93,7 +94,7 @@ final class Payloads {
         Reply reply = Reply.aged(value, ageMillis);
         if (ageMillis >= HeaderAge.UNREADABLE_MILLIS) {
             return reply.withProblem(
-                    "a header such as X-Cache or Age shows that the reply may be cached, and not for how long");
+                    "the reply may be cached, for an unknown time: it has an unreadable date or age, or a header with cache in its name that is no known miss");
         }
         return ageMillis > OLDEST_USEFUL_MILLIS
                 ? reply.withProblem("the reply or its headers make the value over an hour old")

@@ -17,6 +17,7 @@ public record ReplyFormat(
         String inServiceValue,
         boolean measuresOnRequest) {
     public static final ReplyFormat UNDECLARED = new ReplyFormat(null, null, null, "", false);
+    public static final ReplyFormat ON_REQUEST = new ReplyFormat(null, null, null, "", true);
 
     public ReplyFormat {
         if (inServicePath == null && !inServiceValue.isEmpty()) {
@@ -37,10 +38,6 @@ public record ReplyFormat(
                 pointer("in_service_path", inServicePath),
                 inServiceValue,
                 measuresOnRequest);
-    }
-
-    boolean hasPath() {
-        return valuePath != null || timePath != null || inServicePath != null;
     }
 
     private static @Nullable JsonPointer pointer(String column, String text) {

@@ -73,8 +73,8 @@ class BinaryReplyTest {
         try {
             URI url = URI.create("http://127.0.0.1:" + device.getAddress().getPort());
             return new HttpLink(loops, STILL, new Addresses(), TlsFiles.NONE)
-                    .ask(new Device(url, ReplyFormat.UNDECLARED), Duration.ofSeconds(30))
-                    .map(answer -> Payloads.read(answer.body(), ReplyFormat.UNDECLARED, answer.cachedMillis(), 0, 0))
+                    .ask(new Device(url, ReplyFormat.ON_REQUEST), Duration.ofSeconds(30))
+                    .map(answer -> Payloads.read(answer.body(), ReplyFormat.ON_REQUEST, answer.cachedMillis(), 0, 0))
                     .orElse(Reply.NONE);
         } finally {
             device.stop(0);

@@ -61,7 +61,7 @@ class DeviceRadioTest {
     /** 2027-01-15T08:00:00.4Z. */
     private volatile LongSupplier wall = () -> 1_800_000_000_400L;
 
-    private ReplyFormat format = ReplyFormat.UNDECLARED;
+    private ReplyFormat format = ReplyFormat.ON_REQUEST;
 
     @TempDir
     Path folder;
@@ -119,9 +119,11 @@ class DeviceRadioTest {
     }
 
     @Test
-    void aCoapContinueIsNoReading() throws Exception {
-        assertThat(readCoapByte('5', CoAP.ResponseCode.CONTINUE, _ -> {}))
-                .isEqualTo(Reply.unusable("the reply has the CoAP code 2.31"));
+    void onlyCoapContentIsAReading() throws Exception {
+        for (String code : List.of("2.01", "2.02", "2.03", "2.04", "2.31")) {
+            assertThat(readCoapByte('5', CoAP.ResponseCode.valueOfText(code), _ -> {}))
+                    .isEqualTo(Reply.unusable("the reply has the CoAP code " + code));
+        }
     }
 
     private static Option option(int number) {
@@ -173,7 +175,7 @@ class DeviceRadioTest {
         String base = "http://127.0.0.1:" + device.getAddress().getPort();
         try {
             assertThat(read(base + "/bikes")).isEqualTo(Reply.fresh(7));
-            assertThat(read(base + "/cached")).isEqualTo(Reply.aged(7, 60_000));
+            assertThat(read(base + "/cached")).isEqualTo(stored(60_000));
             assertThat(read(base + "/hang-up")).isEqualTo(Reply.NONE);
             assertThat(read(base + "/moved")).isEqualTo(Reply.unusable("the reply has the HTTP status 302"));
         } finally {
@@ -193,7 +195,7 @@ class DeviceRadioTest {
     void anAgeCountsInATrailerToo() throws Exception {
         String chunks = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n7\r\n0\r\n";
         assertThat(readHttpBytes(chunks + "\r\n", false)).isEqualTo(Reply.fresh(7));
-        assertThat(readHttpBytes(chunks + "Age: 60\r\n\r\n", false)).isEqualTo(Reply.aged(7, 60_000));
+        assertThat(readHttpBytes(chunks + "Age: 60\r\n\r\n", false)).isEqualTo(stored(60_000));
     }
 
     @Test
@@ -210,14 +212,14 @@ class DeviceRadioTest {
     void anHttpAnswerThatItsHeadersDateEarlierVerifiesNothing() throws Exception {
         for (String name : List.of("Date", "Last-Modified")) {
             assertThat(readHttpBytes(answerWith(name + ": Fri, 15 Jan 2027 07:50:00 GMT"), false))
-                    .isEqualTo(Reply.aged(7, 600_400));
+                    .isEqualTo(stored(600_400));
             assertThat(readHttpBytes(answerWith(name + ": yesterday"), false).result())
                     .isEqualTo(Result.RESULT_STALE_READING);
         }
         assertThat(readHttpBytes(answerWith("Date: Fri, 15 Jan 2027 08:00:00 GMT"), false))
                 .isEqualTo(Reply.fresh(7));
         String clockAhead = "Date: Fri, 15 Jan 2027 09:00:00 GMT\r\nLast-Modified: Fri, 15 Jan 2027 08:50:00 GMT";
-        assertThat(readHttpBytes(answerWith(clockAhead), false)).isEqualTo(Reply.aged(7, 600_000));
+        assertThat(readHttpBytes(answerWith(clockAhead), false)).isEqualTo(stored(600_000));
     }
 
     @Test
@@ -225,11 +227,12 @@ class DeviceRadioTest {
         String answer = "HTTP/1.1 200 OK\r\nDate: Fri, 15 Jan 2027 %s GMT\r\n\r\n{\"value\": 7%s}";
         String time = ", \"time\": 1800000000400";
 
-        assertThat(readHttpBytes(answer.formatted("08:00:20", time), false)).isEqualTo(Reply.aged(7, 0));
-        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.aged(7, 0));
         assertThat(readHttpBytes(answer.formatted("08:00:20", ""), false)).isEqualTo(Reply.fresh(7));
-        format = ReplyFormat.parse("", "", "", "", true);
         assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(Reply.fresh(7));
+        format = ReplyFormat.UNDECLARED;
+        Reply unverified = Reply.aged(7, 0).withProblem(DeviceRadio.UNDECLARED);
+        assertThat(readHttpBytes(answer.formatted("08:00:20", time), false)).isEqualTo(unverified);
+        assertThat(readHttpBytes(answer.formatted("08:00:00", time), false)).isEqualTo(unverified);
     }
 
     @Test
@@ -273,10 +276,26 @@ class DeviceRadioTest {
                 .isEqualTo(Reply.unusable("the reply has over 65536 bytes"));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anHttpAnswerThatACacheOwnsUpToVerifiesNothing(boolean measuresOnRequest) throws Exception {
-        format = ReplyFormat.parse("", "", "", "", measuresOnRequest);
+    @Test
+    void anUndeclaredDeviceVerifiesNothingAndIsNamed() throws Exception {
+        format = ReplyFormat.UNDECLARED;
+        Reply named = Reply.aged(7, 0).withProblem(DeviceRadio.UNDECLARED);
+
+        assertThat(readHttpBytes(answerWith("Server: nginx"), false)).isEqualTo(named);
+        assertThat(readCoapByte('7', MediaTypeRegistry.TEXT_PLAIN)).isEqualTo(named);
+        Device declared = new Device(URI.create("http://a"), ReplyFormat.ON_REQUEST);
+        assertThat(new Devices(Map.of("a", declared)).undeclaredWarning()).isEmpty();
+        assertThat(new Devices(Map.of("a", declared, "b", new Device(URI.create("http://b"), format)))
+                        .undeclaredWarning())
+                .hasValueSatisfying(text -> assertThat(text).contains("measures_on_request", ": b. "));
+    }
+
+    private static Reply stored(long ageMillis) {
+        return Reply.aged(7, ageMillis).withProblem(DeviceRadio.STORED);
+    }
+
+    @Test
+    void anHttpAnswerThatACacheOwnsUpToVerifiesNothing() throws Exception {
         for (String header : List.of(
                 "Warning: 110 - \"Response is Stale\"",
                 "Warning: 214 a \"Transformed\", 111 a \"Revalidation Failed\"",
@@ -301,12 +320,11 @@ class DeviceRadioTest {
             assertThat(reply.result()).as(header).isEqualTo(Result.RESULT_STALE_READING);
         }
         assertThat(readHttpBytes(answerWith("Warning: 110 - \"Stale\"\r\nAge: 60"), false))
-                .isEqualTo(Reply.aged(7, 60_000));
+                .isEqualTo(stored(60_000));
         for (String header : List.of(
                 "Warning: 299 - \"Deprecated, 110 days left\"",
                 "X-Cache: MISS from hit.example",
                 "X-Cache-Hits: 0",
-                "X-Cache: cp3030 miss, cp1066 miss",
                 "X-Cache: TCP_REFRESH_MISS/200",
                 "X-Cache: PRIVATE_NOSTORE",
                 "CF-Cache-Status: NONE/UNKNOWN",
@@ -385,6 +403,7 @@ class DeviceRadioTest {
 
     @Test
     void aStoredSampleIsNoYoungerForAStepBackOfTheGatewaysClock() throws Exception {
+        format = ReplyFormat.UNDECLARED;
         long sampledMillis = wall.getAsLong() - 60_000;
         String body = "{\"value\": 7, \"time\": " + sampledMillis + "}";
 
@@ -393,11 +412,12 @@ class DeviceRadioTest {
                 false,
                 _ -> wall = () -> sampledMillis);
 
-        assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
+        assertThat(reply).isEqualTo(Reply.aged(7, 60_000).withProblem(DeviceRadio.UNDECLARED));
     }
 
     @Test
     void aStoredSampleIsNoYoungerForAClockThatWasBehindFromTheStart() throws Exception {
+        format = ReplyFormat.UNDECLARED;
         long sampledMillis = wall.getAsLong();
         String body = "{\"value\": 7, \"time\": " + sampledMillis + "}";
 
@@ -406,7 +426,7 @@ class DeviceRadioTest {
                 false,
                 radio -> radio.noteServersTime(sampledMillis + 60_000));
 
-        assertThat(reply).isEqualTo(Reply.aged(7, 60_000));
+        assertThat(reply).isEqualTo(Reply.aged(7, 60_000).withProblem(DeviceRadio.UNDECLARED));
     }
 
     @ParameterizedTest
@@ -456,7 +476,7 @@ class DeviceRadioTest {
     void anHttpAnswerMayEndItsLinesWithLineFeedsAlone() throws Exception {
         assertThat(readHttpBytes("HTTP/1.1 200 OK\nContent-Length: 1\n\n7", false))
                 .isEqualTo(Reply.fresh(7));
-        assertThat(readHttpBytes("HTTP/1.0 200 OK\r\nAge: 60\n\n7", false)).isEqualTo(Reply.aged(7, 60_000));
+        assertThat(readHttpBytes("HTTP/1.0 200 OK\r\nAge: 60\n\n7", false)).isEqualTo(stored(60_000));
     }
 
     @ParameterizedTest

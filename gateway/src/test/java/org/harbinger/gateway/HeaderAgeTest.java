@@ -20,9 +20,23 @@ class HeaderAgeTest {
                 "X-Cache-Info: cached",
                 "X-Cache: MISS from edge (HIT from parent)",
                 "X-Cache: MISS [stale]",
-                "X-Cache: TCP_MISS TCP_MEM_HIT/200"
+                "X-Cache: TCP_MISS TCP_MEM_HIT/200",
+                "X-Cache: MISS REVALIDATED",
+                "X-Cache-Status-Inner: HIT",
+                "X-Caching: HIT",
+                "X-Cache: ",
+                "X-Cache-Miss: false",
+                "X-No-Cache: 0",
+                "X-Cache-Age: 0",
+                "X-Cache: no-miss",
+                "X-Cache: cp3030 miss",
+                "X-Cache-Info: caching",
+                "X-Cache-Key: /bikes",
+                "Cache-Status: edge; fwd=miss; collapsed",
+                "Cache-Status: edge; fwd=stale; fwd-status=304",
+                "Cache-Status: a; hit, b; fwd=miss"
             })
-    void aHitIsSeenHoweverItIsSpelt(String header) {
+    void whateverIsNoKnownMissCountsAsAHit(String header) {
         assertThat(ageOf(header)).hasValue(HeaderAge.UNREADABLE_MILLIS);
     }
 
@@ -33,8 +47,13 @@ class HeaderAgeTest {
                 "X_No_Cache: 1",
                 "X-NoCache: 1",
                 "X-Uncached: true",
-                "X-Cache-Info: caching",
-                "X-Cache-Info: not cacheable; response specified no-store",
+                "X-Cache: Miss from cloudfront",
+                "X-Cache: MISS, MISS",
+                "X-Cache-Hits: 0, 0",
+                "Cache-Control: max-age=60",
+                "CDN-Cache-Control: no-store",
+                "Server: Apache",
+                "Cache-Status: \"Edge\"; fwd=uri-miss; fwd-status=200; stored",
                 "X-Cache: MISS from hit-1.example",
                 "Cache-Status: edge; fwd=miss; hit=?0"
             })

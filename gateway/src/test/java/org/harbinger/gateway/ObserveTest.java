@@ -103,8 +103,8 @@ class ObserveTest implements Radio.Listener {
     void aChangedListKeepsAnArmUnlessItsSensorHasAnotherUrl() throws Exception {
         try (Libcoap device = new Libcoap(folder);
                 DeviceRadio radio = radio(device.url("/bikes"), 0)) {
-            Device same = new Device(URI.create(device.url("/bikes")), ReplyFormat.UNDECLARED);
-            Device other = new Device(URI.create(device.url("/other")), ReplyFormat.UNDECLARED);
+            Device same = new Device(URI.create(device.url("/bikes")), ReplyFormat.ON_REQUEST);
+            Device other = new Device(URI.create(device.url("/other")), ReplyFormat.ON_REQUEST);
             device.put("/bikes", "7");
             send(radio, 1, ARM).join();
 
@@ -233,7 +233,7 @@ class ObserveTest implements Radio.Listener {
             long armed = radio.endpoint("s");
 
             URI url = URI.create("http://127.0.0.1:" + http.getAddress().getPort() + "/bikes");
-            radio.replaceDevices(Map.of("s", new Device(url, ReplyFormat.UNDECLARED)));
+            radio.replaceDevices(Map.of("s", new Device(url, ReplyFormat.ON_REQUEST)));
             send(radio, 65, CANCEL).join();
 
             assertThat(radio.endpoint("s")).isNotIn(armed, 0L);
@@ -494,7 +494,7 @@ class ObserveTest implements Radio.Listener {
 
     private DeviceRadio radio(String url, int port) throws IOException {
         DeviceRadio radio = new DeviceRadio(
-                Map.of("s", new Device(URI.create(url), ReplyFormat.UNDECLARED)),
+                Map.of("s", new Device(URI.create(url), ReplyFormat.ON_REQUEST)),
                 new DeviceRadio.Settings(Duration.ofSeconds(4), new InetSocketAddress(port), secret, TlsFiles.NONE),
                 _ -> {},
                 loops,

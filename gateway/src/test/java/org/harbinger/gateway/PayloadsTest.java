@@ -28,12 +28,16 @@ class PayloadsTest {
     private static final ReplyFormat VALUE_ON_REQUEST = ReplyFormat.parse("/value", "", "", "", true);
 
     @Test
-    void aValueAloneIsMeasuredOnRequest() {
-        assertThat(read("-0.25\n")).isEqualTo(Reply.fresh(-0.25));
-        assertThat(read("true")).isEqualTo(Reply.fresh(1).asBoolean());
-        assertThat(read("{'value': 450}")).isEqualTo(Reply.fresh(450));
-        assertThat(read("{'value': 7, 'is_renting': 1, 'out_of_service': false}"))
+    void aValueAloneVerifiesOnlyIfItsDeviceIsDeclared() {
+        assertThat(read("-0.25\n", ON_REQUEST)).isEqualTo(Reply.fresh(-0.25));
+        assertThat(read("true", ON_REQUEST)).isEqualTo(Reply.fresh(1).asBoolean());
+        assertThat(read("{'value': 450}", ON_REQUEST)).isEqualTo(Reply.fresh(450));
+        assertThat(read("{'value': 7, 'is_renting': 1, 'out_of_service': false}", ON_REQUEST))
                 .isEqualTo(Reply.fresh(7));
+
+        assertThat(read("-0.25\n")).isEqualTo(Reply.aged(-0.25, 0));
+        assertThat(read("true")).isEqualTo(Reply.aged(1, 0).asBoolean());
+        assertThat(read("{'value': 450}")).isEqualTo(Reply.aged(450, 0));
     }
 
     @Test

@@ -50,7 +50,7 @@ class SharedEndpointTest {
             var _ = link.arm("s", armed, 1, arm, PATIENCE, _ -> {});
             for (int i = 1; i < MESSAGE_IDS; i++) {
                 try {
-                    var _ = link.ask(new Device(armed.resolve("/two"), ReplyFormat.UNDECLARED), PATIENCE);
+                    var _ = link.ask(new Device(armed.resolve("/two"), ReplyFormat.ON_REQUEST), PATIENCE);
                 } catch (MessageIds.NoneFree _) {
                     // A gateway says that it is busy.
                 }

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ public final class SensorProblems {
     /** Some of the sensors that have one problem at one gateway. */
     public record SingleFlightCache(String gateway, String problem, List<String> someSensors) {}
 
-    private record Cause(String gateway, String problem) {}
+    record Cause(String gateway, String problem) {}
 
     private final SequencedMap<String, Cause> bySensor = new LinkedHashMap<>();
 
@@ -39,11 +41,22 @@ public final class SensorProblems {
         if (!problem.isEmpty()) {
             bySensor.putLast(close.getId(), new Cause(charge.getGateway(), problem));
             if (bySensor.size() > MOST_KEPT) {
-                bySensor.pollFirstEntry();
+                forgetOneOfTheCommonest();
             }
         } else if (wasAnswered(close)) {
             bySensor.remove(close.getId());
         }
+    }
+
+    /** A cause that a whole fleet shares must not push out a rare one. */
+    private void forgetOneOfTheCommonest() {
+        bySensor.remove(Collections.max(byCause().values(), Comparator.comparingInt(List::size))
+                .getFirst());
+    }
+
+    Map<Cause, List<String>> byCause() {
+        return bySensor.entrySet().stream()
+                .collect(groupingBy(Map.Entry::getValue, LinkedHashMap::new, mapping(Map.Entry::getKey, toList())));
     }
 
     private static boolean wasAnswered(Close close) {
@@ -62,10 +75,7 @@ public final class SensorProblems {
                     || table.has(slot, SensorTable.PAUSED)
                     || !table.gatewayId(slot).equals(entry.getValue().gateway());
         });
-        return bySensor.entrySet().stream()
-                .collect(groupingBy(Map.Entry::getValue, LinkedHashMap::new, mapping(Map.Entry::getKey, toList())))
-                .entrySet()
-                .stream()
+        return byCause().entrySet().stream()
                 .limit(MOST_SHOWN)
                 .map(group -> new SingleFlightCache(
                         group.getKey().gateway(),
