@@ -44,6 +44,11 @@
       <artifactId>slf4j-simple</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-pkitesting</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.harbinger</groupId>
       <artifactId>harbinger-sim</artifactId>
       <version>${project.version}</version>

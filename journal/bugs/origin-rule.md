@@ -17,3 +17,5 @@ Two ways [got through](prefetch-needs-no-key.md). Every other request of a forei
 **Cost.** Over plain HTTP beyond loopback, a link to the API needs a key, since a hidden frame looks the same, and the map needs `--allow-origin`
 under another name than a server's `--url`. A browser is known by its `User-Agent`, which Firefox lets a page under a rebound name replace. Checking
 `Host` for programs too would close that, and break each that calls through a balancer's name, since their headers can be the same. `OriginsTest.aPageUnderAReboundNameCannotPoseAsAProgram` is expected to fail.
+
+**Closed.** Programs must now use a known `Host` too, and that test passes. [Safe defaults](../safe-defaults.md) has the rule and its cost.

@@ -45,7 +45,7 @@ def listens(port):
 
 
 class Proxy:
-    """deploy/nginx.conf or deploy/haproxy.cfg, with only its addresses changed."""
+    """deploy/nginx.conf or deploy/haproxy.cfg, with other addresses and without TLS."""
 
     def __init__(self, which, folder, ports, port=PROXY_PORT):
         self.port, self.prefix = port, "/sensors" if which == "nginx" else ""
@@ -54,7 +54,8 @@ class Proxy:
         recipe = open(ROOT + ("/deploy/nginx.conf" if which == "nginx" else "/deploy/haproxy.cfg")).read()
         for n in (1, 2, 3):
             recipe = recipe.replace(f"index{n}.example.org:8080", f"127.0.0.1:{ports[(n - 1) % len(ports)]}")
-        recipe = re.sub(r"(listen |bind :)80\b", lambda m: f"{m[1].split()[0]} 127.0.0.1:{port}", recipe)
+        recipe = re.sub(r"(listen|bind) :?443[^;\n]*", rf"\1 127.0.0.1:{port}", recipe)
+        recipe = re.sub(r"(?m)^ *(default-server ssl|proxy_ssl|ssl_).*", "", recipe).replace("https://", "http://")
         path = f"{folder}/{which}{port}.conf"
         self.log = f"{folder}/{which}{port}.log"
         if which == "nginx":

@@ -43,7 +43,8 @@ def start(rig, name, words, environment):
 with OneServer() as rig:
     with open(ROOT + "/deploy/nginx.conf") as file:
         recipe = re.sub(r"index\d\.example\.org:8080", f"127.0.0.1:{BASE + 1}", file.read())
-    recipe = recipe.replace("listen 80;", f"listen 127.0.0.1:{PROXY_PORT};")
+    recipe = recipe.replace("listen 443 ssl;", f"listen 127.0.0.1:{PROXY_PORT};")
+    recipe = re.sub(r"(?m)^ *(proxy_ssl|ssl_).*", "", recipe).replace("https://", "http://")
     folders = "".join(f"{use}_temp_path {use};" for use in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     with open(rig.folder + "/nginx.conf", "w") as file:
         file.write("daemon off; master_process off; pid nginx.pid; events {}\n")

@@ -90,6 +90,7 @@ class Cluster:
             f"{address(n)}:{PEER_PORT}",
             "--http",
             f"{address(n)}:{HTTP_PORT}",
+            "--plain-http",
             "--seed",
             ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in seeds or self.servers),
             *more,

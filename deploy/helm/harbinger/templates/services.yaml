@@ -6,7 +6,7 @@ metadata:
 spec:
   selector: {{- include "harbinger.labels" . | nindent 4 }}
   ports:
-    - {name: http, port: 8080}
+    - {name: http, port: 8080, appProtocol: {{ if .Values.tlsSecret }}https{{ else }}http{{ end }}}
 ---
 # Gives each server a lasting name. They must find one another before any is ready.
 apiVersion: v1

@@ -1,5 +1,11 @@
 {{- $name := .Release.Name }}
-{{- $domain := printf "%s-peers.%s.svc" $name .Release.Namespace -}}
+{{- $domain := printf "%s-peers.%s.svc" $name .Release.Namespace }}
+{{- $service := printf "%s.%s" $name .Release.Namespace }}
+{{- $hosts := list $service (print $service ".svc") (print $service ".svc.cluster.local") (print "*." $domain ".cluster.local") }}
+{{- $plain := eq (toString .Values.plainHttp) "true" }}
+{{- if eq $plain (not (empty .Values.tlsSecret)) }}
+{{- fail "Set one of these: tlsSecret=NAME, to serve HTTPS, or plainHttp=true, to send keys and the token in the clear" }}
+{{- end -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -41,6 +47,10 @@ spec:
             - --credentials=/credentials
             - --address=$(POD).{{ $domain }}:7400
             - --http=0.0.0.0:8080
+            {{- if not $plain }}
+            - --tls-cert=/tls/tls.crt
+            - --tls-key=/tls/tls.key
+            {{- end }}
             - --threads={{ .Values.cores }}
             # At most three, so that adding servers does not restart the others.
             {{- range until (min 3 .Values.servers | int) }}
@@ -55,11 +65,23 @@ spec:
                 fieldRef: {fieldPath: metadata.name}
             - name: JAVA_OPTS
               value: -Xmx{{ .Values.heap }}
+            # These two are not options, so that the image of 0.4.0 can be put back.
+            - name: HARBINGER_PLAIN_HTTP
+              value: {{ quote $plain }}
+            - name: HARBINGER_ALLOW_HOST
+              value: {{ concat $hosts (default list .Values.hosts) | join "," | quote }}
+            {{- if not $plain }}
+            # For commands that are run in the pod.
+            - name: HARBINGER_URL
+              value: https://$(POD).{{ $domain }}:8080
+            - name: HARBINGER_TRUST
+              value: /tls/tls.crt
+            {{- end }}
           ports:
             - {name: peers, containerPort: 7400}
             - {name: http, containerPort: 8080}
           readinessProbe:
-            httpGet: {path: /readyz, port: http}
+            httpGet: {path: /readyz, port: http, scheme: {{ ternary "HTTP" "HTTPS" $plain }}}
             periodSeconds: 2
           resources:
             requests:
@@ -75,7 +97,16 @@ spec:
             - {name: data, mountPath: /data}
             - {name: credentials, mountPath: /credentials, readOnly: true}
             - {name: scratch, mountPath: /tmp}
+            {{- if not $plain }}
+            - {name: tls, mountPath: /tls, readOnly: true}
+            {{- end }}
       volumes:
+        {{- if not $plain }}
+        - name: tls
+          secret:
+            secretName: {{ .Values.tlsSecret }}
+            defaultMode: 0440
+        {{- end }}
         - name: credentials
           secret:
             secretName: {{ .Values.credentialsSecret }}

@@ -42,7 +42,8 @@ final class ClusterOptions {
             names = "--trust",
             scope = CommandLine.ScopeType.INHERIT,
             paramLabel = "PEM",
-            description = "The certificates to trust for HTTPS.")
+            defaultValue = "${env:HARBINGER_TRUST}",
+            description = "The certificates to trust for HTTPS; HARBINGER_TRUST sets the default.")
     @Nullable
     Path trusted;
 

@@ -25,6 +25,14 @@ class MainTest {
             index --name s1 --data DIR --http 8080 | 2 | is not an address
             index --name s1 --data DIR --credentials DIR | 1 | harbinger init
             index --name s1 --data DIR --tls-key DIR | 2 | --tls-cert and --tls-key go together
+            index --name s1 --data DIR --credentials DIR --http 0.0.0.0:8080 | 2 | --tls-key, or accept that with --plain-http
+            index --name s1 --data DIR --credentials DIR --http [::]:8080 | 2 | --plain-http
+            index --name s1 --data DIR --credentials DIR --http 192.0.2.1:8080 --url https://a.example | 2 | --plain-http
+            index --name s1 --data DIR --credentials DIR --http 0.0.0.0:8080 --plain-http | 1 | harbinger init
+            index --name s1 --data DIR --credentials DIR --http 127.0.0.2:8080 | 1 | harbinger init
+            index --name s1 --data DIR --credentials DIR --http [::1]:8080 | 1 | harbinger init
+            index --name s1 --data DIR --credentials DIR --http localhost:8080 | 1 | harbinger init
+            index --name s1 --data DIR --allow-host http://a.example | 2 | no scheme or port
             search --kind bike-dock | 2 | a search needs a range
             search --kind bike-dock --gte 5 --lat 1 --lon 1 --radius 2mi | 2 | radius must be a distance
             status --url localhost | 2 | is not a URL

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
@@ -17,6 +18,7 @@ import org.harbinger.runtime.RealHost;
 import org.harbinger.runtime.Role;
 import org.harbinger.server.ApiServer;
 import org.harbinger.server.ClusterFolder;
+import org.harbinger.server.Https;
 import org.harbinger.server.Origins;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
@@ -49,6 +51,11 @@ final class OneServer implements AutoCloseable {
         operator = client.operator(token);
         (knownToken == null ? node.createCluster(new Founding(Secrets.hash(token), Settings.DEFAULT, 2)) : node.ready())
                 .join();
+    }
+
+    /** Listens on a second port, and gives it. */
+    int serveHttps(Path chain, Path key) throws IOException {
+        return api.listen(HostPort.parse("127.0.0.1:0"), Https.load(chain, key, Instant.now()));
     }
 
     @Override

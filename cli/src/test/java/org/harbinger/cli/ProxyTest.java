@@ -3,10 +3,13 @@ package org.harbinger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -27,6 +30,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.ports.Ports;
+import org.harbinger.runtime.HostPort;
 import org.harbinger.wire.BulkReport;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.AfterEach;
@@ -77,7 +81,7 @@ class ProxyTest {
 
     @Test
     void theNginxRecipeServesPagesAndCommandsUnderItsPath() throws Exception {
-        nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
+        nginx(recipe("nginx.conf"));
 
         String next = Json.MAPPER
                 .readTree(get("/sensors" + SEARCH).body())
@@ -93,7 +97,7 @@ class ProxyTest {
 
     @Test
     void theHaproxyRecipePassesOverDeadServers() throws Exception {
-        haproxy(recipe("haproxy.cfg").replace("bind :80", "bind " + address));
+        haproxy(recipe("haproxy.cfg"));
 
         for (int i = 0; i < 6; i++) {
             assertThat(get(SEARCH).statusCode()).isEqualTo(200);
@@ -185,7 +189,7 @@ class ProxyTest {
 
     @Test
     void nginxTakesAWritePastServersThatItCannotReach() throws Exception {
-        nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
+        nginx(recipe("nginx.conf"));
         String sensor = "{\"kind\":\"bike-dock\",\"gateway\":\"g\",\"lat\":50,\"lon\":1}";
         HttpRequest write = HttpRequest.newBuilder(URI.create("http://" + address + "/sensors/v1/sensors/d3"))
                 .header("Authorization", "Bearer " + server.token)
@@ -201,8 +205,8 @@ class ProxyTest {
     @ValueSource(strings = {"nginx", "stock nginx", "haproxy"})
     void aWatchsEventsPassOneByOne(String which) throws Exception {
         switch (which) {
-            case "nginx" -> nginx(recipe("nginx.conf").replace("listen 80", "listen " + address));
-            case "haproxy" -> haproxy(recipe("haproxy.cfg").replace("bind :80", "bind " + address));
+            case "nginx" -> nginx(recipe("nginx.conf"));
+            case "haproxy" -> haproxy(recipe("haproxy.cfg"));
             default -> stockNginx("");
         }
         URI watch = URI.create(
@@ -269,11 +273,10 @@ class ProxyTest {
         });
         frozen.start();
         try {
-            startHaproxy(Files.readString(Path.of("../deploy/haproxy.cfg"))
+            startHaproxy(plainRecipe("haproxy.cfg")
                     .replaceAll(
                             "index\\d.example.org:8080",
                             "127.0.0.1:" + frozen.getAddress().getPort())
-                    .replace("bind :80", "bind " + address)
                     .replace("server 20s", "server 100ms"));
 
             for (String path : List.of("/v1/search", "/v1/watch")) {
@@ -379,12 +382,77 @@ class ProxyTest {
 
     @Test
     void theMapsRefusalNamesTheHostHeaderThatTheProxyReplaced() throws Exception {
-        stockNginx("proxy_set_header Host harbinger;");
+        stockNginx("proxy_set_header Host harbinger.example.org;");
 
         HttpResponse<String> reply = get("/v1/overview", "Sec-Fetch-Site", "same-origin");
 
         assertThat(reply.statusCode()).isEqualTo(401);
         assertThat(reply.body()).contains("Host header");
+    }
+
+    @Test
+    void anUnknownNameStopsOnlyRequestsThatHaveNoKeyAndCouldSpendReads() throws Exception {
+        stockNginx("proxy_set_header Host balancer.example.org;");
+
+        HttpResponse<String> reply = get(SEARCH);
+
+        assertThat(reply.statusCode()).isEqualTo(401);
+        assertThat(reply.body()).contains("--allow-host");
+        assertThat(get(SEARCH, "Authorization", "Bearer " + server.token).statusCode())
+                .isEqualTo(200);
+        for (String open : List.of("/healthz", "/readyz", "/metrics")) {
+            assertThat(get(open).statusCode()).isEqualTo(200);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nginx,true", "nginx,false", "haproxy,true", "haproxy,false"})
+    void aRecipeEncryptsBothWaysAndChecksTheServersCertificate(String which, boolean isTrusted) throws Exception {
+        Path chain = certify("site");
+        Path key = folder.resolve("site.key");
+        Path both = Files.writeString(folder.resolve("both.pem"), Files.readString(chain) + Files.readString(key));
+        int port = server.serveHttps(
+                isTrusted ? chain : certify("other"), folder.resolve(isTrusted ? "site.key" : "other.key"));
+        boolean isNginx = which.equals("nginx");
+        String recipe = Files.readString(Path.of("../deploy", isNginx ? "nginx.conf" : "haproxy.cfg"))
+                .replaceAll("index\\d.example.org:8080", "127.0.0.1:" + port)
+                .replaceAll("(listen|bind) :?443", "$1 " + address)
+                .replace("/etc/harbinger/tls/chain-and-key.pem", both.toString())
+                .replace("/etc/harbinger/tls/key.pem", key.toString())
+                .replaceAll("/etc/harbinger/tls/(chain|trusted).pem", chain.toString());
+        if (isNginx) {
+            nginx(recipe);
+        } else {
+            startHaproxy(recipe);
+        }
+
+        try (var client = HarbingerClient.to("https://" + address + (isNginx ? "/sensors" : ""))
+                .trust(chain)
+                .build()) {
+            var deletion = client.operator(server.token).deleteSensor("d0");
+            assertThat(deletion.exceptionally(_ -> false).join()).isEqualTo(isTrusted);
+        }
+        assertThat(registered(3)).hasSize(isTrusted ? 2 : 3);
+    }
+
+    /** Gives the certificate's file. Its key is beside it. */
+    private Path certify(String name) throws Exception {
+        X509Bundle bundle = new CertificateBuilder()
+                .subject("CN=" + name)
+                .addSanDnsName("sensors.example.org")
+                .addSanIpAddress("127.0.0.1")
+                .setIsCertificateAuthority(true)
+                .buildSelfSigned();
+        Files.writeString(folder.resolve(name + ".key"), bundle.getPrivateKeyPEM());
+        return Files.writeString(folder.resolve(name + ".pem"), bundle.getCertificatePEM());
+    }
+
+    /** A recipe that listens at {@link #address}, and has no TLS on either side. */
+    private String plainRecipe(String name) throws IOException {
+        return Files.readString(Path.of("../deploy", name))
+                .replaceAll("(listen|bind) :?443[^;\n]*", "$1 " + address)
+                .replaceAll("(?m)^ *(default-server ssl|proxy_ssl|ssl_).*", "")
+                .replace("proxy_pass https:", "proxy_pass http:");
     }
 
     private static List<Sensor> docks(int count) {
@@ -401,7 +469,7 @@ class ProxyTest {
 
     /** The first two of its servers are down. */
     private String recipe(String name) throws IOException {
-        return Files.readString(Path.of("../deploy", name))
+        return plainRecipe(name)
                 .replace("index1.example.org:8080", Ports.freeAddress())
                 .replace("index2.example.org:8080", Ports.freeAddress())
                 .replace("index3.example.org:8080", URI.create(server.url).getAuthority());
@@ -410,9 +478,8 @@ class ProxyTest {
     /** Starts a recipe with one server in all three places, and gives the URL that it serves. */
     private String startRecipe(String which, String serverUrl) throws Exception {
         boolean isNginx = which.equals("nginx");
-        String recipe = Files.readString(Path.of("../deploy", isNginx ? "nginx.conf" : "haproxy.cfg"))
-                .replaceAll("index\\d.example.org:8080", URI.create(serverUrl).getAuthority())
-                .replaceAll("(listen|bind) :?80", "$1 " + address);
+        String recipe = plainRecipe(isNginx ? "nginx.conf" : "haproxy.cfg")
+                .replaceAll("index\\d.example.org:8080", URI.create(serverUrl).getAuthority());
         if (isNginx) {
             nginx(recipe);
             return "http://" + address + "/sensors";
@@ -460,7 +527,8 @@ class ProxyTest {
                 .start();
         while (true) {
             try {
-                get("/");
+                HostPort listening = HostPort.parse(address);
+                new Socket(listening.host(), listening.port()).close();
                 return;
             } catch (ConnectException notYet) {
                 assertThat(proxy.isAlive()).as(Files.readString(log)).isTrue();

@@ -90,8 +90,11 @@ final class Gatekeeper implements HttpFront.Guard {
         if (secret == null && !origins.admit(headers, metadata.servers())) {
             throw unauthorized(
                     API_KEY,
-                    "pages of this site need a key, unless the operator names the site in --allow-origin"
-                            + " and any proxy passes on the browser's Host header");
+                    origins.knowHost(headers, metadata.servers())
+                            ? "pages of this site need a key, unless the operator names the site in --allow-origin"
+                                    + " and any proxy passes on the browser's Host header"
+                            : "this server does not know the name in the request's Host header, so it needs a key,"
+                                    + " unless the operator gives that name to every server with --allow-host");
         }
         return spends
                 ? checkApp(metadata, secret)

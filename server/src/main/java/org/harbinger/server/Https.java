@@ -15,11 +15,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collection;
+import java.util.List;
 
 /** Reads the certificate that apps see, and refuses one with which no client could connect. */
 public final class Https {
+    /** The type of a subject's alternative name that is a DNS name, in RFC 5280. */
+    private static final Integer DNS_NAME = 2;
+
     private Https() {}
 
     /** {@code chain} is PEM with the server's own certificate first, and {@code key} is PEM in PKCS #8 form. */
@@ -47,6 +53,21 @@ public final class Https {
             return context;
         } catch (IllegalArgumentException e) {
             throw new IOException("cannot set up HTTPS: " + e.getMessage(), e);
+        }
+    }
+
+    /** The DNS names for which the first certificate of {@code chain} was issued. */
+    public static List<String> namesIn(Path chain) throws IOException {
+        try {
+            Collection<List<?>> names = firstOf(chain).getSubjectAlternativeNames();
+            return names == null
+                    ? List.of()
+                    : names.stream()
+                            .filter(name -> DNS_NAME.equals(name.getFirst()))
+                            .map(name -> String.valueOf(name.get(1)))
+                            .toList();
+        } catch (CertificateParsingException malformed) {
+            throw new IOException("the names in " + chain + " cannot be read", malformed);
         }
     }
 

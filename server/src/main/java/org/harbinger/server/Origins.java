@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.metadata.Server;
 
@@ -21,14 +22,12 @@ import org.harbinger.index.metadata.Server;
  * that it is another site, in the headers of W3C Fetch Metadata. Over plain HTTP an image says nothing, so there a browser
  * must show where it comes from. Programs send none of this.
  *
- * <p>A site can also point its own name at a server, and is then the same origin to a browser. So that counts only under
- * a name that is known to be the cluster's, or one that a certificate has vouched for.
+ * <p>A site can also point its own name at a server, and is then the same origin to a browser. So every request, a program's too,
+ * must name one of the {@link KnownHosts}.
  */
 public final class Origins {
     private static final Pattern ORIGIN = Pattern.compile("\\*|[a-z][a-z0-9+.-]*://[^/?#*\\s]+");
     private static final Pattern REFERRER = Pattern.compile("https?://[^/?#]+");
-    /** An IP address or the local machine, with any port. */
-    private static final Pattern NO_SITES_NAME = Pattern.compile("(?:[\\d.]*|\\[.*]|localhost)(?::\\d+)?");
 
     private static final AsciiString SITE = AsciiString.cached("sec-fetch-site");
     private static final AsciiString DESTINATION = AsciiString.cached("sec-fetch-dest");
@@ -38,8 +37,14 @@ public final class Origins {
     public static final Origins NONE = new Origins(List.of());
 
     private final Set<String> named;
+    private final KnownHosts hosts;
 
     public Origins(Collection<String> origins) {
+        this(origins, List.of(), List.of());
+    }
+
+    /** {@code allowedHosts} are the operator's, and {@code certified} are the names in this server's certificate. */
+    public Origins(Collection<String> origins, Collection<String> allowedHosts, Collection<String> certified) {
         named = origins.stream().map(Origins::normal).collect(Collectors.toUnmodifiableSet());
         for (String origin : named) {
             Refusal.require(
@@ -47,6 +52,14 @@ public final class Origins {
                     "--allow-origin",
                     "must be * or a scheme and a host, such as https://app.example.org");
         }
+        hosts = new KnownHosts(
+                allowedHosts, Stream.concat(named.stream(), certified.stream()).toList());
+    }
+
+    /** Whether the request was sent to a name of the cluster. If a browser used HTTPS, a certificate has vouched for the name. */
+    boolean knowHost(HttpHeaders headers, Collection<Server> cluster) {
+        return hosts.contain(headers.get(HttpHeaderNames.HOST, ""), cluster)
+                || ("same-origin".equals(headers.get(SITE)) && cameOverTls(headers, cluster));
     }
 
     /** Whether the request is a program's, a person's own, or that of a page of the cluster or of a named site. */
@@ -54,11 +67,13 @@ public final class Origins {
         if (named.contains("*")) {
             return true;
         }
+        if (!knowHost(headers, cluster)) {
+            return false;
+        }
         String site = headers.get(SITE);
         String origin = headers.get(HttpHeaderNames.ORIGIN);
-        String host = headers.get(HttpHeaderNames.HOST, "").toLowerCase(Locale.ROOT);
         if ("same-origin".equals(site)) {
-            return cameOverTls(headers, cluster) || isOwn(host, cluster);
+            return true;
         }
         if (origin != null) {
             return isKnown(normal(origin), cluster);
@@ -72,7 +87,7 @@ public final class Origins {
         }
         Matcher referrer = REFERRER.matcher(headers.get(HttpHeaderNames.REFERER, ""));
         String page = referrer.lookingAt() ? normal(referrer.group()) : "null";
-        return isKnown(page, cluster) || (page.equals(normal("http://" + host)) && isOwn(host, cluster));
+        return isKnown(page, cluster) || page.equals(normal("http://" + headers.get(HttpHeaderNames.HOST, "")));
     }
 
     /** The scheme and host that a request was sent to, as its sender saw them, for absolute links. */
@@ -90,13 +105,6 @@ public final class Origins {
 
     private boolean isKnown(String page, Collection<Server> cluster) {
         return named.contains(page) || cluster.stream().anyMatch(server -> page.equals(normal(server.url())));
-    }
-
-    /** Whether no other site could have this as its name. */
-    private boolean isOwn(String host, Collection<Server> cluster) {
-        return NO_SITES_NAME.matcher(host).matches()
-                || isKnown(normal("http://" + host), cluster)
-                || isKnown(normal("https://" + host), cluster);
     }
 
     /** A page could forge a proxy's header, but not over plain HTTP together with Fetch Metadata. */

@@ -24,6 +24,7 @@ class HttpsTest {
         for (X509Bundle own :
                 new X509Bundle[] {issue(new CertificateBuilder()), issue(new CertificateBuilder().rsa2048())}) {
             assertThat(load(own, own, Instant.now()).isServer()).isTrue();
+            assertThat(Https.namesIn(folder.resolve("chain.pem"))).containsExactly("index.example.org");
         }
     }
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class OriginsTest {
@@ -97,16 +96,41 @@ class OriginsTest {
                 .isFalse();
     }
 
-    @Test
-    void aProgramMayUseAnyName() {
-        HttpHeaders headers =
-                new DefaultHttpHeaders().add("Host", "balancer.example").add("User-Agent", "curl/8.14");
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            an address,                    10.0.0.5:8080,               true
+            an IPv6 address,               [::ffff:10.0.0.5]:8080,      true
+            a service's short name,        harbinger:8080,              true
+            a server's URL,                s3.example.org:9999,         true
+            a server's address,            s3.peers.example.org,        true
+            an allowed site,               app.example.org,             true
+            an allowed name,               Balancer.example.org.:443,   true
+            a name in the certificate,     a.index.example.org,         true
+            a name that it does not cover, a.b.index.example.org,       false
+            its bare domain,               index.example.org,           false
+            an unknown name,               balancer.example,            false
+            one that begins as a known,    balancer.example.org.ads.io, false
+            one that ends as a known,      adsbalancer.example.org,     false
+            one that begins as an address, 10.0.0.5.ads.io,             false
+            a top-level domain,            ads.,                        false
+            """)
+    void aProgramMustUseAKnownName(String what, String host, boolean admitted) {
+        List<Server> cluster =
+                List.of(new Server("s3", "s3.peers.example.org:7400", "", "http://s3.example.org/x", false, false));
+        HttpHeaders headers = new DefaultHttpHeaders()
+                .add("Host", host)
+                .add("User-Agent", "curl/8.14")
+                .add("X-Forwarded-Proto", "https")
+                .add("X-Forwarded-Host", "localhost");
+        Origins origins = new Origins(
+                List.of("https://app.example.org"), List.of("balancer.example.org"), List.of("*.index.example.org"));
 
-        assertThat(Origins.NONE.admit(headers, CLUSTER)).isTrue();
+        assertThat(origins.admit(headers, cluster)).as(what).isEqualTo(admitted);
+        assertThat(new Origins(List.of(), List.of("*"), List.of()).admit(headers, cluster))
+                .isTrue();
     }
 
     @Test
-    @ExpectedToFail("it can have the headers of a program that calls through a balancer: journal/bugs/origin-rule.md")
     void aPageUnderAReboundNameCannotPoseAsAProgram() {
         HttpHeaders headers = new DefaultHttpHeaders()
                 .add("Host", "ads.example")
