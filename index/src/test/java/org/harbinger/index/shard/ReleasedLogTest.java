@@ -18,6 +18,7 @@ import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.Registration;
+import org.harbinger.index.shard.wire.StateHeader;
 import org.harbinger.index.shard.wire.StoredSensor;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,46 @@ class ReleasedLogTest {
         });
     }
 
+    /** The rows are compared with the very bytes of that release, since it may be put back beside this one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"count", "continuous", "two-state"})
+    void shouldPassThroughTheVeryStatesOfTheLastRelease(String family) throws IOException {
+        String samples = System.getProperty("released.logs", "src/test/resources/released/3c08a826-logs.zip");
+        for (String sample : samples.split(",", -1)) {
+            try (FileSystem zip = FileSystems.newFileSystem(Path.of(sample))) {
+                ShardState steady = emptyLike(read(zip.getPath(family + ".0.snapshot")));
+                ShardState restarted = emptyLike(read(zip.getPath(family + ".0.snapshot")));
+                for (int part = 0; part < SampleLogs.PARTS; part++) {
+                    ShardImage released = read(zip.getPath(family + "." + part + ".snapshot"));
+                    for (ShardState state : List.of(steady, restarted)) {
+                        if (part == 1) {
+                            state.takeSaferRules();
+                        }
+                        replay(zip.getPath(family + "." + part + ".log"), state);
+                        assertSame(ShardImage.capture(state).get(), released, sample + ", part " + part);
+                    }
+                    restarted = released.toState(new SplittableRandom(1), 0);
+                }
+            }
+        }
+    }
+
+    private static void assertSame(ShardImage replayed, ShardImage released, String where) {
+        assertThat(liveRows(replayed)).as(where).isNotEmpty().containsExactlyInAnyOrderElementsOf(liveRows(released));
+        assertThat(replayed.fences()).as(where).containsExactlyInAnyOrderElementsOf(released.fences());
+        assertThat(sharedPart(replayed)).as(where).isEqualTo(sharedPart(released));
+    }
+
+    /** Without what each replica learns for itself. */
+    private static StateHeader sharedPart(ShardImage image) {
+        return image.header().toBuilder()
+                .clearPlanner()
+                .clearCalibration()
+                .clearArmUnreliability()
+                .clearRelearnt()
+                .build();
+    }
+
     /** That release learnt by another model, and let a reading follow a move. {@link Comparison} brings readings together. */
     @ParameterizedTest
     @ValueSource(strings = {"count", "continuous", "two-state"})
@@ -90,14 +131,8 @@ class ReleasedLogTest {
                 FileSystems.newFileSystem(Path.of("src/test/resources/released", release + "-logs.zip"))) {
             ShardImage released =
                     ShardImage.capture(open(zip.getPath(family + ".snapshot"))).get();
-            Open.Builder open =
-                    Open.newBuilder().setKind(released.header().getKind()).setToCell(Long.MAX_VALUE);
-            ShardState state = ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
-            try (InputStream log = new ByteArrayInputStream(Files.readAllBytes(zip.getPath(family + ".log")))) {
-                while (log.available() > 0) {
-                    apply(state, Command.parseDelimitedFrom(log));
-                }
-            }
+            ShardState state = emptyLike(released);
+            replay(zip.getPath(family + ".log"), state);
             ShardImage replayed = ShardImage.capture(state).get();
             assertThat(liveRows(released)).isNotEmpty();
             assertThat(replayed.header().getTime()).isEqualTo(released.header().getTime());
@@ -107,18 +142,26 @@ class ReleasedLogTest {
     }
 
     private static ShardState open(Path snapshot) throws IOException {
+        return read(snapshot).toState(new SplittableRandom(1), 0);
+    }
+
+    private static ShardImage read(Path snapshot) throws IOException {
         try (InputStream in = Files.newInputStream(snapshot)) {
-            return ShardImage.read(in).toState(new SplittableRandom(1), 0);
+            return ShardImage.read(in);
         }
     }
 
-    static void apply(ShardState state, Command command) {
-        switch (command.getCommandCase()) {
-            case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
-            case OBSERVE -> Pushes.apply(state, command.getObserve());
-            case DISTRUST -> LostLedgers.distrust(state, command.getDistrust());
-            default -> new Registrar(state, 0).apply(command);
+    private static void replay(Path log, ShardState state) throws IOException {
+        try (InputStream in = new ByteArrayInputStream(Files.readAllBytes(log))) {
+            while (in.available() > 0) {
+                SampleLogs.apply(state, Command.parseDelimitedFrom(in));
+            }
         }
+    }
+
+    private static ShardState emptyLike(ShardImage image) {
+        Open.Builder open = Open.newBuilder().setKind(image.header().getKind()).setToCell(Long.MAX_VALUE);
+        return ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
     }
 
     private static List<StoredSensor> liveRows(ShardImage image) {

@@ -20,6 +20,8 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.wire.ArmNews;
+import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
@@ -41,24 +43,27 @@ import org.harbinger.index.shard.wire.UploadModels;
 
 /**
  * Writes a release's sample for {@link ReleasedLogTest}: for each family, random commands for a new shard, with every
- * field set as that release sets it, and the snapshot after them. Run it on the release's commit, with the test
- * classpath and the name of a new zip file.
+ * field set as that release sets it, and a snapshot after each part of them. The first part is of cluster version 8, and the
+ * rest of 9. Run it against the release's classes, with the name of a new zip file and a seed.
  */
 final class SampleLogs {
+    static final int PARTS = 8;
+
     private static final int SENSORS = 12;
-    private static final int COMMANDS = 4_000;
+    private static final int COMMANDS = 6_400;
     private static final long START_MILLIS = 1_800_000_000_000L;
 
     private final Map<String, Registration> placed = new HashMap<>();
     private final SplittableRandom random;
     private final Kind kind;
     private final ShardState state;
+    private boolean safer;
     private long version;
     private long tickMillis;
 
-    private SampleLogs(Kind kind) {
+    private SampleLogs(Kind kind, long seed) {
         this.kind = kind;
-        this.random = new SplittableRandom(kind.family().ordinal());
+        this.random = new SplittableRandom(10 * seed + kind.family().ordinal());
         Open.Builder open = Open.newBuilder().setKind(KindSpecs.of(kind, 1)).setToCell(Long.MAX_VALUE);
         this.state = ShardImage.empty(open.build()).toState(new SplittableRandom(1), 0);
     }
@@ -66,40 +71,63 @@ final class SampleLogs {
     public static void main(String[] arguments) throws IOException {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", "true"))) {
             for (Kind kind : List.of(Kind.BIKE_DOCK, Kind.AIR_MONITOR, Kind.PARKING_BAY)) {
-                String name = WireNames.of(kind.family());
-                try (OutputStream log = Files.newOutputStream(zip.getPath(name + ".log"));
-                        OutputStream snapshot = Files.newOutputStream(zip.getPath(name + ".snapshot"))) {
-                    new SampleLogs(kind).write(log, snapshot);
+                SampleLogs sample = new SampleLogs(kind, Long.parseLong(arguments[1]));
+                for (int part = 0; part < PARTS; part++) {
+                    String name = WireNames.of(kind.family()) + "." + part;
+                    try (OutputStream log = Files.newOutputStream(zip.getPath(name + ".log"));
+                            OutputStream snapshot = Files.newOutputStream(zip.getPath(name + ".snapshot"))) {
+                        sample.write(part, log, snapshot);
+                    }
                 }
             }
         }
     }
 
-    private void write(OutputStream log, OutputStream snapshot) throws IOException {
-        for (int step = 0; step < COMMANDS; step++) {
-            Command.Builder command = Command.newBuilder();
-            if (step == 0) {
-                command.getContactsBuilder().setTerm(1).setOpensTerm(true);
-            } else if (step == COMMANDS / 4 || step == COMMANDS / 2) {
-                command.setDistrust(Distrust.newBuilder()
-                        .setSeqFloor(1_000_000L * step)
-                        .setKeepsReadings(step == COMMANDS / 2)
-                        .setCautious(true)
-                        .setKeepsMoveDates(true)
-                        .setRestoredAtMs(START_MILLIS + tickMillis));
-            } else if (random.nextInt(4) == 0) {
-                command.setObserve(pushes());
-            } else if (random.nextInt(40) == 0) {
-                command.setUploadModels(history());
-            } else if (random.nextInt(12) == 0) {
-                changeRegistry(command);
-            } else {
-                command.setContacts(contacts());
-            }
-            command.build().writeDelimitedTo(log);
-            ReleasedLogTest.apply(state, command.build());
+    private void write(int part, OutputStream log, OutputStream snapshot) throws IOException {
+        if (part == 1) {
+            state.takeSaferRules();
+            safer = true;
+        }
+        for (int step = part * COMMANDS / PARTS; step < (part + 1) * COMMANDS / PARTS; step++) {
+            Command command = command(step);
+            command.writeDelimitedTo(log);
+            apply(state, command);
         }
         ShardImage.capture(state).get().writeTo(snapshot);
+    }
+
+    static void apply(ShardState state, Command command) {
+        switch (command.getCommandCase()) {
+            case CONTACTS -> Accounts.apply(state, command.getContacts(), (_, _) -> {});
+            case OBSERVE -> Pushes.apply(state, command.getObserve());
+            case DISTRUST -> LostLedgers.distrust(state, command.getDistrust());
+            default -> new Registrar(state, 0).apply(command);
+        }
+    }
+
+    private Command command(int step) {
+        Command.Builder command = Command.newBuilder();
+        if (step == 0) {
+            command.getContactsBuilder().setTerm(1).setOpensTerm(true);
+        } else if (step == COMMANDS / 2 || step == 3 * COMMANDS / 4) {
+            boolean restores = step == COMMANDS / 2;
+            command.setDistrust(Distrust.newBuilder()
+                    .setSeqFloor(1_000_000L * step)
+                    .setKeepsReadings(restores)
+                    .setFollowsAnotherCluster(restores)
+                    .setCautious(true)
+                    .setKeepsMoveDates(true)
+                    .setRestoredAtMs(START_MILLIS + tickMillis));
+        } else if (random.nextInt(4) == 0) {
+            command.setObserve(pushes());
+        } else if (random.nextInt(40) == 0) {
+            command.setUploadModels(history());
+        } else if (random.nextInt(12) == 0) {
+            changeRegistry(command);
+        } else {
+            command.setContacts(contacts());
+        }
+        return command.build();
     }
 
     private void changeRegistry(Command.Builder command) {
@@ -127,7 +155,8 @@ final class SampleLogs {
                         .setLon(random.nextInt(100) * 1e-4)
                         .setReadsPerHour(30)
                         .setReports(true);
-        switch (random.nextInt(8)) {
+        switch (random.nextInt(9)) {
+            case 8 -> row.setDevice(row.getReports() || random.nextBoolean() ? "" : "post");
             case 0, 1 -> row.setLat(51.5 + random.nextInt(4) * 5e-5);
             case 2 ->
                 row.setAttributes(ByteString.copyFrom(
@@ -135,10 +164,13 @@ final class SampleLogs {
             case 3 -> row.setGateway("g" + random.nextInt(2));
             case 4 -> row.setReadsPerHour(random.nextBoolean() ? 30 : random.nextInt(1, 31));
             case 5 -> row.setOutOfService(random.nextInt(4) == 0);
-            case 6 -> row.setReports(random.nextInt(4) > 0);
+            case 6 -> row.setReports(row.getDevice().isEmpty() && random.nextInt(4) > 0);
             default -> row.setCapacity(kind.family() == Family.COUNT ? random.nextInt(5) * 10 : 0);
         }
         placed.put(id, row.setVersion(++version).build());
+        if (random.nextInt(20) == 0) {
+            row.setOwed(UnseenArms.OWED);
+        }
         command.getPlaceBuilder()
                 .addRows(row)
                 .setAtMs(START_MILLIS + tickMillis)
@@ -152,6 +184,9 @@ final class SampleLogs {
                 .setId("d" + random.nextInt(SENSORS))
                 .setTakenAtMs(takenMillis)
                 .setAheadMs((int) Math.max(0, takenMillis - nowMillis));
+        if (safer && random.nextInt(3) == 0) {
+            push.setAsOfMs(nowMillis - random.nextInt(20_000)).setReopens(random.nextInt(5) == 0);
+        }
         return Observe.newBuilder()
                 .setAtMs(nowMillis)
                 .addPushes(random.nextInt(6) == 0 ? push : push.setValue(value()))
@@ -185,7 +220,10 @@ final class SampleLogs {
                 .setTerm(1)
                 .setTickMs(tickMillis)
                 .setSeenChange(table.change())
-                .setUndates(random.nextInt(400) == 0);
+                .setAtMs(nowMillis)
+                .setUndates(random.nextInt(400) == 0)
+                .setSparesPushes(random.nextBoolean())
+                .setGainedMs(random.nextInt(600) == 0 ? 20_000 : 0);
         String id = "d" + random.nextInt(SENSORS);
         int slot = table.slotOf(id);
         if (slot == SensorTable.NO_SLOT || random.nextInt(30) == 0) {
@@ -193,11 +231,20 @@ final class SampleLogs {
                     .setId("g" + random.nextInt(2))
                     .setBootId(random.nextInt(8) == 0 ? 2 : 1)
                     .setConditionValue(random.nextBoolean() ? 0 : random.nextInt(4))
+                    .setArmsLostMs(random.nextInt(8) == 0 ? nowMillis : 0)
                     .setSinceMs(nowMillis - 5_000)
                     .setAtMs(nowMillis));
         }
         if (table.has(slot, SensorTable.CHARGED)) {
             return entry.addCloses(answer(id, table.lastSeq(slot)));
+        }
+        if (random.nextInt(12) == 0) {
+            return entry.addArms(ArmNews.newBuilder()
+                    .setId(id)
+                    .setOrigin(ArmOrigin.newBuilder()
+                            .setGateway(random.nextInt(4) == 0 ? "" : "g" + random.nextInt(2))
+                            .setBudget(30))
+                    .setGatewayGone(random.nextInt(4) == 0));
         }
         if (random.nextInt(4) == 0) {
             return entry.addCrossings(Crossing.newBuilder()
@@ -242,6 +289,11 @@ final class SampleLogs {
                 .setValue(value())
                 .setAgeMs(random.nextInt(600_000))
                 .setHeldValue(random.nextBoolean() ? Held.HELD_ARMED_VALUE : random.nextInt(5))
+                .setHeardAtMs(START_MILLIS + tickMillis)
+                .setEndpoint(random.nextInt(20) == 0 ? random.nextInt(4) * 7L : 7)
+                .setOnlyEndpoint(random.nextInt(8) > 0)
+                .setBurst(random.nextInt(2))
+                .setUnknownSensor(random.nextInt(40) == 0)
                 .setPaysForOldArm(true)
                 .setRules(Readings.RULES);
     }

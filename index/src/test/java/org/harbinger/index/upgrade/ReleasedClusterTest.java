@@ -32,7 +32,13 @@ import org.junit.jupiter.params.provider.CsvSource;
  * release with {@code make-sample}.
  */
 @ParameterizedClass
-@CsvSource({"47b4fe5, 21400, false", "aa481e6, 21400, false", "a22198db, 19400, true", "6146ec24, 21400, true"})
+@CsvSource({
+    "47b4fe5, 21400, false",
+    "aa481e6, 21400, false",
+    "a22198db, 19400, true",
+    "6146ec24, 21400, true",
+    "3c08a826, 21400, true"
+})
 class ReleasedClusterTest {
     @Parameter(0)
     String release;
@@ -66,7 +72,7 @@ class ReleasedClusterTest {
 
     @Test
     void shouldTakeNothingOfPushesUntilTheUpgradeIsFinalized() throws IOException {
-        assumeFalse(release.equals("6146ec24"), "0.3.0 has pushes");
+        assumeFalse(List.of("6146ec24", "3c08a826").contains(release), "There are pushes from 0.3.0 on");
         List<Site.Box> boxes = unpack();
         boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
         site.runSeconds(20);

@@ -14,7 +14,7 @@ import org.harbinger.runtime.Disk;
 
 /** The samples of three real servers' folders of each release. */
 final class ReleasedFolders {
-    static final long AFTER_THE_SAMPLES_MILLIS = 1_799_510_000_000L;
+    static final long AFTER_THE_SAMPLES_MILLIS = 1_799_565_000_000L;
 
     private ReleasedFolders() {}
 
