@@ -8,7 +8,7 @@ Run 3.2 to 3.6 s after the first, it also forced sound groups, whose sensors the
 **Fix.** Both looks are taken again if the map has elected between them, also with `--lost`. With no server named, no group stuck, no recovery unfinished and no sensor missing, the command says so and does nothing.
 A cluster that 0.1.0 created is the exception until its first recovery, since that pass is what mends its data.
 
-**What is left.** A group that stays without a leader for 5 s under a working map, with all its servers answering, is still forced. That is what the plain command is also for.
+**What was left.** A group that stayed without a leader for 5 s under a working map, with all its servers answering, was still forced. That [lost pushes](../forcing-only-stuck-groups.md), and is now mended.
 
 **Test.** `PowerCutTest.shouldForceNothingWhenTheWordIsGivenTwice`. Its early case failed without the first part, and its late case without the second.
 

@@ -1,5 +1,6 @@
 package org.harbinger.cluster;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
  * @param awaitsWitnesses whether its members would do, and its gate waits only because of its {@link Witnesses}
  * @param incomplete whether it is new or damaged, and has not caught up since
+ * @param outlook what an {@link org.harbinger.cluster.replica.Electorate} needs to know of it; empty while it loads or hears a leader
  */
 public record GroupStatus(
         long groupId,
@@ -31,4 +33,5 @@ public record GroupStatus(
         @Nullable String waiting,
         boolean lostData,
         boolean awaitsWitnesses,
-        boolean incomplete) {}
+        boolean incomplete,
+        ByteString outlook) {}

@@ -1,5 +1,6 @@
 package org.harbinger.cluster.replica;
 
+import com.google.protobuf.ByteString;
 import io.microraft.RaftEndpoint;
 import io.microraft.impl.state.RaftState;
 import java.util.ArrayList;
@@ -43,7 +44,10 @@ final class Statuses {
                 waiting(replica),
                 replica.store.isSuperseded() ? replica.generations.isOrphaned() : replica.gate.findsDataLost(),
                 !replica.cannotStore() && replica.gate.awaitsWitnesses(),
-                replica.store.hasOnlyAPart());
+                replica.store.hasOnlyAPart(),
+                replica.hearsLeader()
+                        ? ByteString.EMPTY
+                        : Electorate.outlookOf(replica).toByteString());
     }
 
     private static @Nullable String waiting(Replica replica) {

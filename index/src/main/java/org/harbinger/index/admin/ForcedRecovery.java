@@ -3,6 +3,7 @@ package org.harbinger.index.admin;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -90,11 +91,16 @@ final class ForcedRecovery {
 
     /** Two looks at the cluster. Recovery can destroy data, so it acts only on what both show. */
     private record Findings(Diagnosis first, Diagnosis last) {
-        /** The groups that have neither had a leader nor changed, in order of id. */
+        /** The groups that have not changed, and could not elect at either look, in order of id. */
         List<GroupEntry> stuck() {
             return last.leaderless().stream()
                     .filter(Set.copyOf(first.leaderless())::contains)
+                    .filter(group -> first.cannotElect(group) && last.cannotElect(group))
                     .toList();
+        }
+
+        boolean isMetadataStuck() {
+            return stuck().stream().anyMatch(ForcedRecovery::isMetadata);
         }
 
         boolean isGone(GroupEntry group) {
@@ -141,15 +147,19 @@ final class ForcedRecovery {
                         server -> watch.consult(server).handle((_, _) -> server))
                 .thenCompose(_ -> lookTwice())
                 .thenCompose(found -> {
-                    if (lost.isEmpty() && found.last().isMetadataInDoubt()) {
+                    requireJudgeable(found.last());
+                    if (found.last().isMetadataInDoubt()
+                            && Collections.disjoint(lost, found.last().silentHolders())) {
                         return resume(found.last());
                     } else if (lost.isEmpty() && found.stuck().isEmpty()) {
+                        requireRoom(found.last());
                         return deadline()
                                 .retry(metadata::refresh)
                                 .thenCompose(now -> mayNeedRepair(now.cluster())
                                         ? force(checked(found), startNanos)
                                         : CompletableFuture.completedFuture(RecoveryReport.needless(
-                                                now.cluster().getRepairs())));
+                                                now.cluster().getRepairs(),
+                                                found.last().leaderless().size())));
                     }
                     return force(checked(found), startNanos);
                 });
@@ -164,12 +174,13 @@ final class ForcedRecovery {
         requireCaller(metadata.topology());
         return new Resumption(host, metadata, watch, surveys)
                 .run(found)
-                .thenCompose(lines ->
-                        metadata.topology().isRecovering() ? recover() : CompletableFuture.completedFuture(lines));
+                .thenCompose(lines -> metadata.topology().isRecovering() || !lost.isEmpty()
+                        ? recover()
+                        : CompletableFuture.completedFuture(lines));
     }
 
     private CompletableFuture<List<String>> force(Findings first, long startNanos) {
-        if (lacksMetadata(first.last()) || OperatorTokens.isReplacementDue(metadata.topology())) {
+        if (first.isMetadataStuck() || OperatorTokens.isReplacementDue(metadata.topology())) {
             OperatorTokens.requireNew(newTokenHash, metadata.topology());
         }
         return outlastRestart(first, startNanos)
@@ -234,17 +245,31 @@ final class ForcedRecovery {
         }
     }
 
-    private Findings checked(Findings found) {
+    private void requireJudgeable(Diagnosis found) {
         // Once it is written off, a lost server comes back empty.
         if (epoch == 0) {
-            requireNone(lost.stream().filter(found.last()::answers).toList());
+            requireNone(lost.stream().filter(found::answers).toList());
         }
-        List<String> full = found.last().fullDisksOf(found.stuck());
+        List<String> outdated = found.outdatedHoldersOf(found.leaderless());
+        if (!outdated.isEmpty() && !found.isMetadataInDoubt()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "a recovery needs all survivors on one release; start these with this one first: " + outdated);
+        }
+    }
+
+    private static void requireRoom(Diagnosis found) {
+        List<String> full = found.fullDisksOf(found.leaderless());
         if (!full.isEmpty()) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "free some space on these servers first, which may be all that is needed: " + full);
         }
+    }
+
+    private Findings checked(Findings found) {
+        requireJudgeable(found.last());
+        requireRoom(found.last());
         List<String> silent = found.last().silentServersOf(found.stuck());
         if (!lost.containsAll(silent)) {
             throw new Refusal(
@@ -364,7 +389,7 @@ final class ForcedRecovery {
                 .thenCompose(announcer::announce);
     }
 
-    /** A group that changed or lost its leader between the two looks, or that the metadata had forgotten, waits a round. */
+    /** A group that changed between the two looks, that is still electing, or that the metadata had forgotten, waits a round. */
     private CompletableFuture<Void> recoverStuck(Findings found, int roundsLeft) {
         return close(found.stuck())
                 .thenCompose(_ -> recoverGroups(found))
@@ -376,7 +401,9 @@ final class ForcedRecovery {
                         return Futures.done();
                     }
                     if (roundsLeft == 1) {
-                        throw new Refusal(Refusal.Code.CONFLICT, "groups keep losing their leaders; see status");
+                        throw new Refusal(
+                                Refusal.Code.CONFLICT,
+                                "some groups can elect a leader, and have none yet; run this again when status shows one for each");
                     }
                     return examine().thenCompose(next -> recoverStuck(next, roundsLeft - 1));
                 });

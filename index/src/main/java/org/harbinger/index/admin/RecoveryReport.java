@@ -52,9 +52,14 @@ final class RecoveryReport {
     }
 
     /** For a command that found nothing to do. */
-    static List<String> needless(Repairs repairs) {
+    static List<String> needless(Repairs repairs, int electingGroups) {
         List<String> lines = forced(repairs.getRecovery(), true);
         lines.add("No group is stuck, and no recovery is unfinished, so nothing was forced.");
+        if (electingGroups > 0) {
+            lines.add((electingGroups == 1 ? "1 group has" : electingGroups + " groups have")
+                    + " enough servers and data, and no leader yet. If that lasts, look for a slow disk, and check that"
+                    + " the servers can reach each other.");
+        }
         return lines;
     }
 

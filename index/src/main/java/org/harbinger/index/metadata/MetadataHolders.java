@@ -11,11 +11,11 @@ import org.harbinger.index.metadata.wire.GroupEntry;
  * without the rest. One that has deleted its replica stays listed, since a copy of its folder may be put back. One that is removed
  * does not, since a recovery from it is void.
  */
-final class MetadataHolders {
+public final class MetadataHolders {
     private MetadataHolders() {}
 
     /** Older data has no list, so there all count. So do those that a recovery wrote off, of whose past it may have lost a part. */
-    static List<Server> of(Topology topology) {
+    public static List<Server> of(Topology topology) {
         GroupEntry group = topology.group(Topology.METADATA_GROUP);
         Set<String> listed = group == null ? Set.of() : Set.copyOf(group.getHoldersList());
         return topology.servers().stream()

@@ -212,6 +212,7 @@ public final class Reporter {
                 .setLostData(status.lostData())
                 .setAwaitsWitnesses(status.awaitsWitnesses())
                 .setIncomplete(status.incomplete())
+                .setOutlook(status.outlook())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {
             report.setLeading(true).addAllVoters(status.voters());
