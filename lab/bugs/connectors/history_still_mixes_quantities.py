@@ -38,7 +38,7 @@ with OneServer() as rig:
         with open(rig.folder + "/history.csv", "w") as file:
             file.write(f"id,time,value,{'parameter' if CONTROL else column}\n")
             file.writelines(f"{id},{iso(now - age)},{value},{word}\n" for age, value, word in rows)
-        code, _ = rig.command("import", "history.csv", "--history")
+        code, _ = rig.command("import", "history.csv", "--history", "--rows", "samples")
         row = search(rig, f"kind={kind}&gte=1")[id]
         print("Exit code", code, row)
         if code == 0 and row["label"] == "predicted-match":

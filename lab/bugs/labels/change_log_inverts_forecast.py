@@ -34,7 +34,7 @@ def check():
                     changes[id].append((at, state))
                     at, state = at + dice.randint(300 if CONTROL else 1200, 3300 if CONTROL else 2400), 1 - state
                 file.writelines(f"{id},{at},{state}\n" for at, state in changes[id] if at <= now)
-        code, said = rig.command("import", "history.csv", "--history")
+        code, said = rig.command("import", "history.csv", "--history", "--rows", "changes")
         print(said)
         if code == 1:
             return False  # A refusal keeps the promise.

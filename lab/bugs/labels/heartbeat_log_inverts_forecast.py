@@ -49,7 +49,7 @@ def check():
                 elif not CONTROL:
                     times |= set(range(now - 4 * 86400 + dice.randrange(HEARTBEAT), now, HEARTBEAT))
                 file.writelines(f"{id},{at},{state(id, at)}\n" for at in sorted(times) if at <= now)
-        code, said = rig.command("import", "history.csv", "--history")
+        code, said = rig.command("import", "history.csv", "--history", "--rows", "changes")
         print(said)
         if code == 1:
             return False  # A refusal keeps the promise.

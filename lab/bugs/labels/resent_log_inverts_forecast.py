@@ -46,7 +46,7 @@ def check():
                 elif not CONTROL:
                     times |= {at + 45 for at in times}
                 file.writelines(f"{id},{at},{state(id, at)}\n" for at in sorted(times) if at <= now)
-        code, said = rig.command("import", "history.csv", "--history")
+        code, said = rig.command("import", "history.csv", "--history", "--rows", "changes")
         print(said)
         if code == 1 and "--rows" in said:
             return False  # A refusal keeps the promise.

@@ -161,7 +161,8 @@ final class ImportCommand implements Callable<Integer> {
     @Option(
             names = "--rows",
             paramLabel = "samples|changes",
-            description = "Whether past readings are samples or a log of changes, if the file leaves that in doubt.")
+            description =
+                    "Whether past readings are samples or a log of changes. Two states and irregular rows need it.")
     @Nullable
     String rows;
 

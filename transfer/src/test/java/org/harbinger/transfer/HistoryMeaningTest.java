@@ -237,15 +237,15 @@ class HistoryMeaningTest {
     @Test
     void aRowForEachChangeIsTakenForALog() throws IOException {
         Desk desk = desk();
-        desk.register(Sensor.of("bay", "parking-bay", "g", 1, 2));
+        desk.register(Sensor.of("dock", "bike-dock", "g", 1, 2));
         StringBuilder file = new StringBuilder("id,time,value\n");
         SplittableRandom random = new SplittableRandom(1);
         long seconds = Instant.parse(TIME).getEpochSecond();
         for (int change = 0; change < 200; change++) {
             seconds += random.nextInt(60, 7200);
-            file.append("bay," + seconds + "," + change % 2 + "\n");
+            file.append("dock," + seconds + "," + change % 2 + "\n");
         }
-        assertThat(desk.loadHistory(file.toString()).summary()).contains("parking-bay rows are a log of changes");
+        assertThat(desk.loadHistory(file.toString()).summary()).contains("bike-dock rows are a log of changes");
     }
 
     @Test

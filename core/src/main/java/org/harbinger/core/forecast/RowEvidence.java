@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  *
  * @param changes of all rows, those that differ from the one before
  * @param earlyChanges the same, of the early rows
- * @param lateChanges the same, of the other rows of sensors that keep to no period
+ * @param unscheduledChanges of all rows, the early changes of sensors that keep to no period
  * @param earlyRepeats of the early rows that repeat a value or move by the least step, those that repeat
  * @param unevenRepeats the same, of all rows of sensors that keep to no period
  * @param heartbeats of the repeats after an early change, those that come one period after the last repeat
@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 record RowEvidence(
         Share changes,
         Share earlyChanges,
-        Share lateChanges,
+        Share unscheduledChanges,
         Share earlyRepeats,
         Share unevenRepeats,
         Share heartbeats,
@@ -62,9 +62,9 @@ record RowEvidence(
     }
 
     /** How many more changes some rows have than expected, and the variance of that by chance. */
-    record Excess(long rows, double changes, double variance) {
+    record Excess(double changes, double variance) {
         Excess plus(Excess other) {
-            return new Excess(rows + other.rows, changes + other.changes, variance + other.variance);
+            return new Excess(changes + other.changes, variance + other.variance);
         }
 
         /** 1 or -1 if it is surely over or under zero, and else 0. */
@@ -100,12 +100,11 @@ record RowEvidence(
         return new RowEvidence(
                 changes,
                 earlyChanges,
-                share(uneven.stream().filter(isEarly.negate()).toList(), Step::changed),
+                new Share(isEven ? 0 : earlyChanges.some, steps.size()),
                 repeats(early, least),
                 repeats(uneven, least),
                 heartbeats(uneven, isEarly),
                 new Excess(
-                        early.size(),
                         earlyChanges.some - usual * early.size(),
                         variance * early.size() * (steps.size() - early.size()) / Math.max(1, steps.size() - 1)),
                 localExcess(steps, variance));
@@ -115,7 +114,7 @@ record RowEvidence(
         return new RowEvidence(
                 changes.plus(other.changes),
                 earlyChanges.plus(other.earlyChanges),
-                lateChanges.plus(other.lateChanges),
+                unscheduledChanges.plus(other.unscheduledChanges),
                 earlyRepeats.plus(other.earlyRepeats),
                 unevenRepeats.plus(other.unevenRepeats),
                 heartbeats.plus(other.heartbeats),
@@ -133,12 +132,14 @@ record RowEvidence(
 
     /** Whether the early rows repeat a value more often than the others, or there are many rows and none is an early change. */
     boolean showsSamples() {
-        return excess.sign() < 0 || (earlyChanges.some == 0 && changes.some >= ENOUGH_ROWS && changes.isUnder(0.5));
+        return !mayBeLog()
+                && (excess.sign() < 0
+                        || (earlyChanges.some == 0 && changes.some >= ENOUGH_ROWS && changes.isUnder(0.5)));
     }
 
-    /** Whether rows come sooner when values move, on no schedule, and nothing shows which is the cause of the other. */
-    boolean hintsAtLog() {
-        return excess.sign() > 0 && localExcess.sign() == 0 && 10 * localExcess.rows > excess.rows;
+    /** Changes on no schedule, among rows that repeat a value, are what a log looks like if its messages are sent again. */
+    boolean mayBeLog() {
+        return unscheduledChanges.isOver(0.05) && changes.isUnder(0.9);
     }
 
     /** Polls may be quicker in the hours when values move. Rows next to each other share their hour, so that cancels out. */
@@ -154,7 +155,7 @@ record RowEvidence(
             }
         }
         // The mean of two rows has half the variance of one.
-        return new Excess(rows, changes, 1.5 * rowVariance * rows);
+        return new Excess(changes, 1.5 * rowVariance * rows);
     }
 
     private static List<Step> stepsOf(History history) {

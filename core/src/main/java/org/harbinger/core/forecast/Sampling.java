@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Works out how one kind's history was recorded, from its {@link RowEvidence}. Rows may be samples, taken whatever the value
  * did, or a log with a row for each change and perhaps a heartbeat. A log taken for samples teaches that every reading
- * differs from the last, and so inverts the forecast. A sensor whose own rows leave it open goes with its kind.
+ * differs from the last. With two states that inverts the forecast, so for them nothing is guessed, and the operator must say.
+ * Otherwise a sensor whose own rows leave it open goes with its kind.
  */
 public final class Sampling {
     /** How rows were recorded. */
@@ -42,10 +43,9 @@ public final class Sampling {
         return shownBy(all) == Rows.CHANGES;
     }
 
-    /** Whether some rows could be either, and hint at a log or would teach as samples that a state is likelier to flip than to stay. */
+    /** Whether the operator must say: the rows are of two states, or some could be either. */
     public boolean isAmbiguous() {
-        boolean inverts = twoStates && open.changes().isSurelyOver(0.5);
-        return ofOpenSensors() == null && (inverts || open.hintsAtLog());
+        return twoStates ? declared == null : ofOpenSensors() == null && open.mayBeLog();
     }
 
     /**
@@ -74,11 +74,9 @@ public final class Sampling {
         if (declared != null) {
             return declared;
         }
-        // However long one waits, a sample of two states is little likelier to differ than to repeat.
-        if (evidence.showsLog() || (twoStates && evidence.lateChanges().isSurelyOver(0.7))) {
+        if (evidence.showsLog()) {
             return Rows.CHANGES;
         }
-        boolean inverts = twoStates && evidence.changes().isOver(0.5);
-        return evidence.showsSamples() && !inverts ? Rows.SAMPLES : null;
+        return evidence.showsSamples() ? Rows.SAMPLES : null;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.core.forecast.Town.DAY;
 import static org.harbinger.core.forecast.Town.MINUTE;
 import static org.harbinger.core.forecast.Town.START;
+import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random fleets of states and counts, whose stays may be of any length or much alike, recorded in the usual ways. */
 @Tag("fast")
@@ -42,18 +42,41 @@ class RandomLogsTest {
         }
     }
 
+    /** Stands in for the share that is misread, if the operator is asked. */
+    private static final double REFUSED = Double.POSITIVE_INFINITY;
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EXCLUDE, names = "RANDOM_SAMPLES")
     void theRowsAreReadAsTheyWereRecorded(Recording recording) {
         assertThat(IntStream.range(0, 40).filter(seed -> misread(seed, recording) > 0.1))
                 .isEmpty();
     }
 
+    @Test
+    void samplesAtRandomTimesAreNeverTakenForALog() {
+        assertThat(IntStream.range(0, 40).mapToDouble(seed -> misread(seed, Recording.RANDOM_SAMPLES)))
+                .allMatch(share -> share <= 0.1 || share == REFUSED);
+    }
+
     @ParameterizedTest
-    @EnumSource(names = {"TWO_STATE", "COUNT"})
-    void pollsThatSlowDownInQuietHoursAreSamples(Family family) {
-        assertThat(IntStream.range(0, 20).filter(seed -> misreadNights(seed, family) > 0.1))
-                .isEmpty();
+    @EnumSource
+    void twoStatesAreNeverGuessed(Recording recording) {
+        SplittableRandom random = new SplittableRandom(1);
+        LongSupplier stays = () -> random.nextLong(20 * MINUTE, 120 * MINUTE);
+        History rows = record(changes(Family.TWO_STATE, stays, random), recording, 10 * MINUTE, 0.5, random);
+        Sampling sampling = new Sampling(Family.TWO_STATE, null);
+        sampling.note(rows);
+
+        assertThat(sampling.isAmbiguous()).isTrue();
+    }
+
+    @Test
+    void pollsThatSlowDownInQuietHoursAreSamplesIfPunctualAndNeverALog() {
+        for (int seed = 0; seed < 20; seed++) {
+            boolean punctual = seed % 3 == 0;
+            assertThat(misreadNights(seed, Family.COUNT))
+                    .matches(share -> share <= 0.1 || (!punctual && share == REFUSED));
+        }
     }
 
     @ParameterizedTest
@@ -71,12 +94,9 @@ class RandomLogsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "They look like samples: journal/bugs/late-repeats-pass-for-samples.md",
-            withExceptions = AssertionError.class)
-    void soIsOneWhoseRepeatsComeAfterLongDelaysThatVary() {
-        assertThat(IntStream.range(0, 20).filter(seed -> misreadResentUnevenly(seed) > 0.1))
-                .isEmpty();
+    void oneWhoseRepeatsComeAfterLongDelaysThatVaryIsRefused() {
+        assertThat(IntStream.range(0, 20).mapToDouble(RandomLogsTest::misreadResentUnevenly))
+                .containsOnly(REFUSED);
     }
 
     @Test
@@ -159,7 +179,7 @@ class RandomLogsTest {
         return misread(fleet, family, Recording.POLLS);
     }
 
-    /** The same, for bays that send some or all of their changes again after 35 to 90 s. */
+    /** The same, for docks that send some or all of their changes again after 35 to 90 s. */
     static double misreadResent(int seed, Recording recording) {
         return misreadResent(seed, recording, 35_000, 90_000);
     }
@@ -171,7 +191,7 @@ class RandomLogsTest {
         LongSupplier stays = () -> MINUTE + (long) (25 * MINUTE * Math.exp(0.9 * random.nextGaussian()));
         List<History> fleet = new ArrayList<>();
         while (fleet.size() < 30) {
-            NavigableMap<Long, Integer> changes = changes(Family.TWO_STATE, stays, random);
+            NavigableMap<Long, Integer> changes = changes(Family.COUNT, stays, random);
             History once = record(changes, recording, 60 * MINUTE, 0, random);
             TreeSet<Long> times = new TreeSet<>();
             IntStream.range(0, once.rows()).forEach(row -> times.add(once.timeMillis(row)));
@@ -180,28 +200,29 @@ class RandomLogsTest {
             }
             fleet.add(rowsAt(times, changes));
         }
-        return misread(fleet, Family.TWO_STATE, recording);
+        return misread(fleet, Family.COUNT, recording);
     }
 
-    /** The same, for bays that send each change again after a delay of its own, of 2 to 30 minutes. */
+    /** The same, for docks that send each change again after a delay of its own, of 2 to 30 minutes. */
     private static double misreadResentUnevenly(int seed) {
         SplittableRandom random = new SplittableRandom(seed);
         LongSupplier stays = () -> MINUTE + (long) (25 * MINUTE * Math.exp(0.9 * random.nextGaussian()));
         List<History> fleet = new ArrayList<>();
         while (fleet.size() < 30) {
-            NavigableMap<Long, Integer> changes = changes(Family.TWO_STATE, stays, random);
+            NavigableMap<Long, Integer> changes = changes(Family.COUNT, stays, random);
             TreeSet<Long> times = new TreeSet<>(changes.keySet());
             changes.keySet().forEach(at -> times.add(at + random.nextLong(2 * MINUTE, 30 * MINUTE)));
             fleet.add(rowsAt(times, changes));
         }
-        return misread(fleet, Family.TWO_STATE, Recording.CHANGES);
+        return misread(fleet, Family.COUNT, Recording.CHANGES);
     }
 
     private static double misread(List<History> fleet, Family family, Recording recording) {
-        Sampling sampling = new Sampling(family, null);
+        Sampling.Rows truth = recording.isLog() ? Sampling.Rows.CHANGES : Sampling.Rows.SAMPLES;
+        Sampling sampling = new Sampling(family, family == Family.TWO_STATE ? truth : null);
         fleet.forEach(sampling::note);
         return sampling.isAmbiguous()
-                ? 1
+                ? REFUSED
                 : fleet.stream()
                                 .filter(rows -> sampling.interpret(rows).equals(rows) == recording.isLog())
                                 .count()

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,9 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 @Tag("fast")
 class SamplingTest {
-    static final List<Kind> FAMILIES = ForecasterTest.FAMILIES;
+    static final List<Kind> FAMILIES = ForecasterTest.FAMILIES.stream()
+            .filter(kind -> kind.family() != Family.TWO_STATE)
+            .toList();
 
     /** Decides, once a minute, whether a row is written. */
     interface Recorder {
@@ -41,7 +44,7 @@ class SamplingTest {
 
     @Test
     void aLoggedValueHoldsUntilTheNextRowAndTheLastIsNoYoungerThanItsRow() {
-        Sampling sampling = new Sampling(Kind.PARKING_BAY.family(), null);
+        Sampling sampling = new Sampling(Kind.PARKING_BAY.family(), Sampling.Rows.CHANGES);
         record(Kind.PARKING_BAY, (_, changed) -> changed).forEach(sampling::note);
         History quiet = History.ofSamples(new long[] {START}, new double[] {1});
         History lost = History.ofSamples(new long[] {START, START + HOUR}, new double[] {1, Double.NaN});
