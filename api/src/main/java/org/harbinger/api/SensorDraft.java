@@ -162,10 +162,14 @@ public record SensorDraft(
 
     /** How far it would move the sensor. */
     public double metersFrom(Sensor registered) {
-        double northing = Math.sin(Math.toRadians(lat - registered.lat()) / 2);
-        double easting = Math.sin(Math.toRadians(lon - registered.lon()) / 2);
+        return metersFrom(registered.lat(), registered.lon());
+    }
+
+    public double metersFrom(double otherLat, double otherLon) {
+        double northing = Math.sin(Math.toRadians(lat - otherLat) / 2);
+        double easting = Math.sin(Math.toRadians(lon - otherLon) / 2);
         double haversine = northing * northing
-                + Math.cos(Math.toRadians(lat)) * Math.cos(Math.toRadians(registered.lat())) * easting * easting;
+                + Math.cos(Math.toRadians(lat)) * Math.cos(Math.toRadians(otherLat)) * easting * easting;
         return 2 * Area.EARTH_RADIUS_METERS * Math.sqrt(haversine);
     }
 }

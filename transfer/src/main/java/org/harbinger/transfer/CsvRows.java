@@ -324,7 +324,7 @@ final class CsvRows {
         names = header;
         shape = null;
         layout = wanted.locate(
-                header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), Set.of());
+                header.stream().map(name -> name.replace("\uFEFF", "").strip()).toList(), Map.of(), false);
         wanted.requireAll(layout, where);
         underHeader = true;
         lineOfWords = 0;
@@ -379,7 +379,7 @@ final class CsvRows {
             String remark = (name.remark() + " " + remarkIn(fields, column)).strip();
             named.set(places.getFirst(), new ColumnName(name.text(), name.words(), remark));
         });
-        layout = new Layout(named, layout.positions(), layout.others(), layout.filters());
+        layout = new Layout(named, layout.positions(), layout.others(), layout.secondPlace(), layout.filters());
         return true;
     }
 

@@ -46,7 +46,7 @@ final class Drafts {
         Integer readsPerHour = Numbers.count(Column.READS_PER_HOUR, row.text(Column.READS_PER_HOUR));
         // A sensor that is never contacted needs no gateway.
         String noGateway = readsPerHour != null && readsPerHour == 0 ? "" : null;
-        return new SensorDraft(
+        SensorDraft draft = new SensorDraft(
                         row.text(Column.ID),
                         textOr(row, Column.KIND, options.kind()),
                         textOr(row, Column.GATEWAY, options.gateway() != null ? options.gateway() : noGateway),
@@ -63,6 +63,8 @@ final class Drafts {
                         options.allowReplace() ? null : true,
                         deviceOf(row))
                 .checked();
+        SecondPlace.requireSame(row, draft);
+        return draft;
     }
 
     /** A blank keeps the registered device. So does a column named device that the operator has made the id. */

@@ -44,7 +44,6 @@ final class JsonRows {
     private static final Pattern START = Pattern.compile("(?:\\s*+#.*+)*+\\s*+(\\{|/\\*|\\[\\s*[{\\]])|\\s*+//");
     private static final Pattern COMMENT = Pattern.compile("\\s*+(#|//)");
     private static final Set<String> LISTS = Set.of("features", "stations", "sensors", "data");
-    private static final Set<Column> PLACE = Set.of(Column.LAT, Column.LON, Column.POINT);
     private static final int MAX_SHAPES = 1000;
     private static final int LINES_TELLING = 20;
 
@@ -291,7 +290,8 @@ final class JsonRows {
                 values.add(value);
             }
         });
-        Layout layout = layoutOf(names, feature && record.get("geometry").isObject());
+        boolean placed = feature && record.get("geometry").isObject() && !wanted.isPlaceChosen();
+        Layout layout = layoutOf(names, placed);
         Layout.Cells properties = (position, meaning) -> text(meaning, values.get(position));
         if (!wanted.selects(layout, properties)) {
             paging.noteRecord(record::toString);
@@ -302,15 +302,13 @@ final class JsonRows {
         Refusal flaw = null;
         try {
             layout.readWanted(line, properties, cells);
-            if (feature
-                    && record.get("geometry").isObject()
-                    && wanted.required().contains(Column.LAT)) {
+            if (placed && wanted.required().contains(Column.LAT)) {
                 wanted.supplied(Column.POINT, "the feature's geometry");
             }
             settleId(record, feature, layout, cells);
-            if (feature) {
+            if (placed) {
                 takeGeometry(record, cells);
-            } else if (inStations && record.path("is_valet_station").asBoolean(false)) {
+            } else if (!feature && inStations && record.path("is_valet_station").asBoolean(false)) {
                 cells.put(Column.CAPACITY, "0"); // GBFS defines a valet's as unlimited.
             }
         } catch (Refusal why) {
@@ -326,8 +324,7 @@ final class JsonRows {
             shapes.clear();
         }
         return shapes.computeIfAbsent(
-                new Shape(names, placed),
-                _ -> wanted.locate(names, inStations ? Gbfs.FIELDS : Map.of(), placed ? PLACE : Set.of()));
+                new Shape(names, placed), _ -> wanted.locate(names, inStations ? Gbfs.FIELDS : Map.of(), placed));
     }
 
     /** Names each value inside an object by its path. */
@@ -368,7 +365,7 @@ final class JsonRows {
 
     private void takeGeometry(JsonNode feature, Map<Column, String> cells) {
         JsonNode geometry = feature.path("geometry");
-        if (geometry.isObject() && wanted.required().contains(Column.LAT)) {
+        if (wanted.required().contains(Column.LAT)) {
             Refusal.require(isPoint(geometry), "geometry", "is not a Point");
             put(Column.LON, geometry.path("coordinates").path(0), cells);
             put(Column.LAT, geometry.path("coordinates").path(1), cells);

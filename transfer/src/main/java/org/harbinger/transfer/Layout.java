@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param positions of each column that was found. Several are no ambiguity for as long as they agree.
  * @param others the positions that hold no wanted column, and that the operator does not ignore
+ * @param secondPlace those of the others that could give the place too: a point, or both coordinates
  * @param filters by position, the values of which a row must have one
  */
 record Layout(
         List<ColumnName> names,
         Map<Column, List<Integer>> positions,
         List<Integer> others,
+        Map<Column, Integer> secondPlace,
         Map<Integer, Set<String>> filters) {
-    static final Layout NONE = new Layout(List.of(), Map.of(), List.of(), Map.of());
+    static final Layout NONE = new Layout(List.of(), Map.of(), List.of(), Map.of(), Map.of());
 
     /** One record's text, by position. */
     interface Cells {

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 /** Finds the columns that an import wants among a file's names, and remembers what it found. For one reading of a file. */
 final class WantedColumns {
     private static final int MOST_NAMES_KEPT = 60;
+    private static final Set<Column> PLACE = Set.of(Column.LAT, Column.LON, Column.POINT);
 
     private final List<Column> required;
     private final Set<Column> needed = EnumSet.noneOf(Column.class);
@@ -95,8 +96,8 @@ final class WantedColumns {
         });
     }
 
-    /** {@code standard} has the names that the file's format prescribes, best first; only the operator's beat them. It has the {@code elsewhere} columns outside these names. */
-    Layout locate(List<String> texts, Map<Column, List<String>> standard, Set<Column> elsewhere) {
+    /** {@code standard} has the names that the file's format prescribes, best first; only the operator's beat them. If {@code placed}, the record has its place outside these names. */
+    Layout locate(List<String> texts, Map<Column, List<String>> standard, boolean placed) {
         List<ColumnName> names = texts.stream().map(ColumnName::of).toList();
         Set<Integer> ignored = new HashSet<>();
         choices.ignored().forEach(name -> ignored.addAll(placesOf(name, names)));
@@ -107,15 +108,11 @@ final class WantedColumns {
                     .findFirst()
                     .map(name -> List.of(texts.indexOf(name)))
                     .orElseGet(() -> best(names, ignored, name -> fit(column, name)));
-            if (!places.isEmpty() && !elsewhere.contains(column)) {
+            if (!places.isEmpty()) {
                 positions.put(column, places);
             }
         }
-        if (isChosen(Column.POINT)) {
-            positions.keySet().removeAll(List.of(Column.LAT, Column.LON));
-        } else if (positions.containsKey(Column.LAT) && positions.containsKey(Column.LON)) {
-            positions.remove(Column.POINT);
-        }
+        Map<Column, Integer> secondPlace = keepOnePlace(positions, placed);
         Set<Integer> taken =
                 positions.values().stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
         standard.values().forEach(prescribed -> prescribed.forEach(name -> taken.add(texts.indexOf(name))));
@@ -123,7 +120,29 @@ final class WantedColumns {
                 .filter(place -> !taken.contains(place) && !ignored.contains(place))
                 .boxed()
                 .toList();
-        return noted(new Layout(names, positions, others, filters(names)));
+        return noted(new Layout(names, positions, others, secondPlace, filters(names)));
+    }
+
+    /** Whether the operator has said which columns hold the place. */
+    boolean isPlaceChosen() {
+        return PLACE.stream().anyMatch(this::isChosen);
+    }
+
+    /** Removes the columns that could give the place and will not. Returns those to compare, unless the operator has chosen. */
+    private Map<Column, Integer> keepOnePlace(Map<Column, List<Integer>> positions, boolean placed) {
+        boolean hasBoth = positions.containsKey(Column.LAT) && positions.containsKey(Column.LON);
+        Map<Column, Integer> second = new EnumMap<>(Column.class);
+        if (isChosen(Column.POINT)) {
+            positions.keySet().removeAll(List.of(Column.LAT, Column.LON));
+        } else if (placed || hasBoth) {
+            positions.forEach((column, places) -> {
+                if (PLACE.contains(column) && (column != Column.POINT) == (placed && hasBoth)) {
+                    second.put(column, places.getFirst());
+                }
+            });
+            positions.keySet().removeAll(placed ? PLACE : Set.of(Column.POINT));
+        }
+        return isPlaceChosen() ? Map.of() : second;
     }
 
     /** Notes a column that the format itself supplies, under {@code name}. */
