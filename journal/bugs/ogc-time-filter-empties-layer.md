@@ -22,4 +22,9 @@ But with either language GDAL 3.6 then reads `id = 'a' or id = 'b'` as a request
 
 **Tests.** `OgcTest.gdalFiltersByTheTimeOfTheLastReading` and `smallPagesListEachSensorThatWasLastReadInAPastInterval`, and `FeatureSearchTest.noEmptyPageLinksToAnother`.
 
-**Cost.** An interval that begins in the past used to give every sensor. An app that wants that must leave `datetime` out. A filter that compares `last_taken_at` with a future time, or `forecast_for` with a past one, is still taken for one on the other column. Both give the same request, and the one way round that failed, as above. `OgcTest.gdalFindsNoSensorThatWasLastReadInTheFuture` is expected to fail.
+**Cost.** An interval that begins in the past used to give every sensor. An app that wants that must leave `datetime` out.
+
+**Second fix.** `datetime` then had two meanings, chosen by the clock. So a filter that compared `last_taken_at` with a future time, or `forecast_for` with a past one, was taken for one on the other column.
+Now `datetime` means only the last reading. A forecast's time is `in_s` or `at`, as in a search, and GDAL carries those from the source's address into every request. The schema declares `forecast_for` as text, so GDAL applies a filter on it itself.
+That deleted the mark in the cursor and the rule for telling the meanings apart. Its cost is that a caller who asked for a forecast by `datetime` must change the parameter.
+The tests are `OgcTest.gdalFindsNoSensorThatWasLastReadInTheFuture`, `gdalFiltersTheTimeOfTheForecastItself` and `gdalReadsEveryPageOfAForecast`.

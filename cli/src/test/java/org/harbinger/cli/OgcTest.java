@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** OGC API - Features on a real server, through GDAL and by plain HTTP. */
@@ -91,11 +90,28 @@ class OgcTest {
     }
 
     @Test
-    @ExpectedToFail("GDAL sends the same request for a filter on either time column")
     void gdalFindsNoSensorThatWasLastReadInTheFuture() throws Exception {
         Instant soon = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
 
         assertThat(idsFromGdal("-where", "last_taken_at > '" + soon + "'")).isEmpty();
+    }
+
+    @Test
+    void gdalFiltersTheTimeOfTheForecastItself() throws Exception {
+        assertThat(idsFromGdal("-where", "forecast_for > '2020-01-01T00:00:00Z'"))
+                .hasSize(GAUGES);
+        assertThat(idsFromGdal("-where", "forecast_for < '2020-01-01T00:00:00Z'"))
+                .isEmpty();
+    }
+
+    @Test
+    void gdalReadsEveryPageOfAForecast() throws Exception {
+        Instant arrival = Instant.now().plusSeconds(1_800).truncatedTo(ChronoUnit.SECONDS);
+        String asGdalText =
+                arrival.toString().replace('-', '/').replace('T', ' ').replace("Z", "+00");
+
+        assertThat(idsFromGdalAt("/ogc?at=" + arrival, "-where", "forecast_for = '" + asGdalText + "'"))
+                .hasSize(GAUGES);
     }
 
     @Test
@@ -139,7 +155,7 @@ class OgcTest {
         String arrival =
                 Instant.now().plusSeconds(3_000).truncatedTo(ChronoUnit.SECONDS).toString();
 
-        JsonNode first = get(server.url + ITEMS + "?limit=99999&datetime=" + arrival + "/..");
+        JsonNode first = get(server.url + ITEMS + "?limit=99999&at=" + arrival);
         JsonNode second = get(link(first, "next"));
 
         assertThat(first.path("numberReturned").asInt()).isEqualTo(2_000);
@@ -212,6 +228,7 @@ class OgcTest {
         "400, " + ITEMS + "?bbox=1",
         "400, /ogc?f=html",
         "400, " + ITEMS + "?datetime=today",
+        "400, " + ITEMS + "?in_s=7200",
         "400, " + ITEMS + "?colour=red"
     })
     void aWrongRequestIsRefused(int status, String target) throws Exception {
@@ -222,12 +239,16 @@ class OgcTest {
     }
 
     private static List<String> idsFromGdal(String... options) throws Exception {
+        return idsFromGdalAt("/ogc", options);
+    }
+
+    private static List<String> idsFromGdalAt(String source, String... options) throws Exception {
         List<String> command = new ArrayList<>(List.of(
                 "ogr2ogr",
                 "-f",
                 "GeoJSON",
                 "/vsistdout/",
-                "OAPIF:" + server.url + "/ogc",
+                "OAPIF:" + server.url + source,
                 "river-gauge",
                 "-oo",
                 "PAGE_SIZE=500"));

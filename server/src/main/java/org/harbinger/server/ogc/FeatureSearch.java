@@ -45,9 +45,7 @@ record FeatureSearch(SearchRoute.Index index) {
 
     /** {@code matched} counts the sensors of all pages, wanted or not. */
     record Page(
-            List<Feature> features, long matched, @Nullable String nextCursor) {
-        static final Page EMPTY = new Page(List.of(), 0, null);
-    }
+            List<Feature> features, long matched, @Nullable String nextCursor) {}
 
     /** It rejects no sensor, so that every row has all its members. */
     static Query everyValue(String kind, Area area) {

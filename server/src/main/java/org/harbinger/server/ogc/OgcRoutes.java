@@ -6,8 +6,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.Names;
 import org.harbinger.api.Query;
 import org.harbinger.api.Refusal;
@@ -32,9 +35,6 @@ public final class OgcRoutes {
 
     /** Many clients add it to every request, though the standard leaves it to each server. */
     private static final String FORMAT = "f";
-
-    /** Begins the cursors of a listing that selects by last readings. One whose time has only passed meanwhile must not start to. */
-    private static final String SELECTING = "~";
 
     private static final List<String> FILTERS = List.of("bbox", TimeFilter.PARAMETER, "limit");
     private static final String STANDARD = "http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/";
@@ -77,7 +77,7 @@ public final class OgcRoutes {
                 get("/ogc/collections", this::catalog),
                 get("/ogc/collections/{kind}", request -> layer(kind(request.pathValue()), request)),
                 get("/ogc/collections/{kind}/items", this::items)
-                        .taking("bbox", TimeFilter.PARAMETER, "limit", "cursor", FORMAT),
+                        .taking("bbox", TimeFilter.PARAMETER, "limit", "cursor", FORMAT, "in_s", "at"),
                 get("/ogc/collections/{kind}/items/{id}", this::item));
     }
 
@@ -88,7 +88,7 @@ public final class OgcRoutes {
                             format == null || format.matches("(?i)(geo)?json"), FORMAT, "must be json or geojson");
                     return handler.handle(request);
                 })
-                .taking(FORMAT);
+                .taking(FORMAT, "in_s", "at"); // GDAL repeats the parameters of a source's address in every request.
     }
 
     private Landing landing(Request request) {
@@ -124,15 +124,13 @@ public final class OgcRoutes {
 
     private Reply items(Request request) {
         Kind kind = kind(request.pathValue());
-        TimeFilter time = TimeFilter.parse(request.parameters().optional(TimeFilter.PARAMETER));
+        boolean selects = request.parameters().has(TimeFilter.PARAMETER);
         String cursor = request.parameters().optional("cursor");
-        boolean selects = cursor == null ? time.namesPastTime(node.clock().wallMillis()) : cursor.startsWith(SELECTING);
-        String mark = selects ? SELECTING : "";
-        Page page = page(kind, time, selects, cursor == null ? null : cursor.substring(mark.length()), request);
+        Page page = page(kind, cursor, request);
         List<Link> links = new ArrayList<>();
         links.add(new Link("self", Link.GEOJSON, pageUrl(kind, cursor, request)));
         if (page.nextCursor() != null) {
-            links.add(new Link("next", Link.GEOJSON, pageUrl(kind, mark + page.nextCursor(), request)));
+            links.add(new Link("next", Link.GEOJSON, pageUrl(kind, page.nextCursor(), request)));
         }
         return reply(
                 Link.GEOJSON,
@@ -144,26 +142,22 @@ public final class OgcRoutes {
                         page.features()));
     }
 
-    private Page page(Kind kind, TimeFilter time, boolean selects, @Nullable String cursor, Request request) {
+    private Page page(Kind kind, @Nullable String cursor, Request request) {
         Parameters given = request.parameters();
         Query query = FeatureSearch.everyValue(
                         kind.name(), given.has("bbox") ? box(given.text("bbox")) : Area.EVERYWHERE)
                 .withLimit(Math.min(given.integer("limit", USUAL_LIMIT), MAX_LIMIT));
-        if (selects) {
-            return search.find(
-                    query.withCursor(cursor),
-                    time::holdsLastReadingOf,
-                    request.caller(),
-                    request.loop(),
-                    request::hold);
+        // The cursor keeps the first page's time, so a listing goes on even if that time passes meanwhile.
+        query = cursor == null ? query.withLater(forecastTime(request)) : query.withCursor(cursor);
+        if (given.has(TimeFilter.PARAMETER)) {
+            TimeFilter time = TimeFilter.parse(given.text(TimeFilter.PARAMETER));
+            return search.find(query, time::holdsLastReadingOf, request.caller(), request.loop(), request::hold);
         }
-        if (cursor != null) {
-            // The cursor keeps the first page's time, so a listing goes on even if that time passes meanwhile.
-            return search.find(query.withCursor(cursor), request.caller(), request.loop(), request::hold);
-        }
-        return time.earliestForecast(node.clock().wallMillis())
-                .map(when -> search.find(query.withLater(when), request.caller(), request.loop(), request::hold))
-                .orElse(Page.EMPTY);
+        return search.find(query, request.caller(), request.loop(), request::hold);
+    }
+
+    private static LaterTime forecastTime(Request request) {
+        return Objects.requireNonNullElse(SearchUrl.later(request.parameters()), FeatureSearch.NOW);
     }
 
     /** The standard also allows a box with heights, which sensors do not have. */
@@ -188,6 +182,7 @@ public final class OgcRoutes {
 
     private Feature featureOf(Sensor sensor, Request request) {
         Query atItsPlace = FeatureSearch.everyValue(sensor.kind(), new Area.Circle(sensor.lat(), sensor.lon(), 1))
+                .withLater(forecastTime(request))
                 .withLimit(MAX_LIMIT);
         String cursor = null;
         do {
@@ -219,6 +214,10 @@ public final class OgcRoutes {
         FILTERS.stream().filter(given::has).forEach(name -> pairs.add(name + "=" + Url.encode(given.text(name))));
         if (cursor != null) {
             pairs.add("cursor=" + Url.encode(cursor));
+        } else {
+            Stream.of("in_s", "at")
+                    .filter(given::has)
+                    .forEach(name -> pairs.add(name + "=" + Url.encode(given.text(name))));
         }
         return urlOf(kind, request) + "/items" + (pairs.isEmpty() ? "" : "?" + String.join("&", pairs));
     }
