@@ -44,7 +44,7 @@ final class ComparisonTable {
                 .lines()
                 .forEach(line -> table.text.append("- ").append(line).append('\n'));
         if (!gates.allPass() || !promisesKept) {
-            table.text.append("\nOur contacts do not count: the run failed a gate or a check.\n");
+            table.text.append("\nOur contacts do not count: a gate or a promise has not passed.\n");
         }
         return table.text.toString();
     }

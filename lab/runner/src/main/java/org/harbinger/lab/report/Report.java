@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.field.scenario.Event;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.lab.check.Promises;
@@ -28,17 +29,31 @@ public record Report(
 
     /** Why the run fails; empty if it passes. Silence keeps every promise, so too little evidence fails too. */
     public List<String> failures() {
+        return Stream.concat(breaches().stream(), untested().stream()).toList();
+    }
+
+    /** The promises that the run was meant to put to the test, and had too few cases for. */
+    public List<String> untested() {
+        List<String> untested = new ArrayList<>();
+        promises.byName().forEach((name, verdict) -> {
+            if (verdict.violations() == 0 && exercises(name) && verdict.checked() < LEAST_CASES) {
+                untested.add("the " + name + " promise had only " + verdict.checked() + " cases, and needs 100");
+            }
+        });
+        if (pressesBudgets() && promises.pressedSensors() < LEAST_CASES) {
+            untested.add("only " + promises.pressedSensors() + " sensors reached 25 contacts in an hour, not 100");
+        }
+        return untested;
+    }
+
+    /** What the run saw go wrong. */
+    public List<String> breaches() {
         List<String> failures = new ArrayList<>();
         promises.byName().forEach((name, verdict) -> {
             if (verdict.violations() > 0) {
                 failures.add("the " + name + " promise was broken " + verdict.violations() + " times");
-            } else if (exercises(name) && verdict.checked() < LEAST_CASES) {
-                failures.add("the " + name + " promise had only " + verdict.checked() + " cases, and needs 100");
             }
         });
-        if (pressesBudgets() && promises.pressedSensors() < LEAST_CASES) {
-            failures.add("only " + promises.pressedSensors() + " sensors reached 25 contacts in an hour, not 100");
-        }
         if (queries.wholeOutsideFaults() < QueryBook.LEAST_WHOLE) {
             failures.add(String.format(
                     Locale.ROOT,

@@ -32,7 +32,8 @@ final class Summary {
         summary.faults();
         summary.text.append('\n');
         remarks.forEach((topic, remark) -> summary.line("%s: %s", topic, remark));
-        report.failures().forEach(failure -> summary.line("FAILED: %s", failure));
+        report.breaches().forEach(failure -> summary.line("FAILED: %s", failure));
+        report.untested().forEach(gap -> summary.line("TOO FEW CASES: %s, so the run has not passed", gap));
         if (report.failures().isEmpty()) {
             summary.line("%s", gates.allPass() ? "PASSED" : "The promises were kept, but not every gate has passed.");
         }

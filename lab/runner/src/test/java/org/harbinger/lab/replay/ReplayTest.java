@@ -75,6 +75,21 @@ class ReplayTest {
         assertThat(report.queries().failed()).isZero();
     }
 
+    @Test
+    void aRunWithTooFewCasesSaysThatAndBlamesNoPromise() throws IOException {
+        String calm = EVERY_FAULT.substring(0, EVERY_FAULT.indexOf("events:")) + "events: []";
+        Scenario scenario = Scenario.parse(calm.replace("duration: 5m", "duration: 5s"), "the test");
+        World world = World.load(scenario, null);
+        ModelCache models = new ModelCache(world, Timeline.virtual(scenario), Fitter.Effort.QUICK, null);
+
+        Report report = new Replay(world, models, Replay.Setup.production(1, Duration.ofSeconds(5), 1)).run();
+
+        assertThat(report.failures()).isNotEmpty();
+        assertThat(new ReportFiles(report).write(folder))
+                .contains("TOO FEW CASES: the completeness promise had only")
+                .doesNotContain("FAILED", "\nPASSED", "were kept");
+    }
+
     private String passingReport(long seed) throws IOException {
         Scenario scenario = Scenario.parse(EVERY_FAULT, "the test").overridden(seed, null);
         World world = World.load(scenario, null);
