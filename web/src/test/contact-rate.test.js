@@ -11,7 +11,7 @@ const overview = (...servers) => ({
   kinds: [],
   silent_gateways: [],
   paused_gateways: 0,
-  budget: { reads_per_hour: 0, contacts_last_hour: 0, spent_sensors: 0, silent_sensors: 0 },
+  budget: { reads_per_hour: 0, contacts_last_hour: 0, whole_hour: true, spent_sensors: 0, silent_sensors: 0 },
   busiest_gateways: [],
   sensors: 1,
   poll_s: 60,

@@ -329,6 +329,18 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.goto(link);
   });
 
+  it("follows the whole city as it changes", async () => {
+    const link = page.url();
+    await page.getByLabel("Within").selectOption("city");
+    const client = new HarbingerClient([demo.servers[0].url]);
+    const { in_scope } = (await client.search({ kind: "bike-dock", gte: 5, mode: "count" })).counts;
+    await sees("#headline", ` among ${in_scope.toLocaleString("en-US")}`);
+    await operate("PUT", "/v1/sensors/newcomer", { kind: "bike-dock", lat: 51.5, lon: -0.12, reads_per_hour: 0 });
+    await sees("#headline", ` among ${(in_scope + 1).toLocaleString("en-US")}`);
+    await operate("DELETE", "/v1/sensors/newcomer", {});
+    await page.goto(link);
+  });
+
   it("says in the form's own order what is wrong with a point, and forgets it for a circle", async () => {
     for (const points of ["95,0 51,0 51,1", "here and there"]) {
       await page.getByLabel("Within").selectOption("area");
@@ -443,6 +455,15 @@ describe("the map page", { timeout: 300_000 }, () => {
       await shows("#sensors li", "7 min old");
       await tab.clock.fastForward("06:00");
       await shows("#sensors li", "13 min old");
+    });
+
+    it("gives the past hour's contacts only if the servers counted all of it", async (context) => {
+      const budget = { reads_per_hour: 1000, contacts_last_hour: 299, spent_sensors: 0, silent_sensors: 0 };
+      const whole = await open(context, { overview: { budget: { ...budget, whole_hour: true } } });
+      await whole.shows("#budget", "29.9% of the budget spent");
+      const restarted = await open(context, { overview: { budget: { ...budget, whole_hour: false } } });
+      await restarted.shows("#budget-detail", "at least 299 contacts");
+      await restarted.shows("#budget", "Not known");
     });
 
     it("counts the time that a reply was on its way", async (context) => {
@@ -562,7 +583,7 @@ describe("the map page", { timeout: 300_000 }, () => {
     await page.getByLabel("Show").selectOption("nearest");
     await sees("#headline", /^\d+ match(es)?$/);
     await page.getByLabel("Show").selectOption("all");
-    await page.locator("#budget", { hasText: "Not known" }).waitFor({ state: "attached" });
+    await page.locator("#budget-detail", { hasText: "is not answering" }).waitFor({ state: "attached" });
     process.kill(demo.servers[1].pid, "SIGKILL");
     await sees("#warning", "Incomplete answer");
     await page.getByRole("button", { name: "Cluster" }).click();

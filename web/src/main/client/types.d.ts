@@ -169,8 +169,10 @@ export interface Overview {
   /** Those with sensors that have stopped answering the servers. */
   silent_gateways: string[];
   paused_gateways: number;
-  /** `reads_per_hour` is the sum of the sensors' budgets. */
-  budget: Record<"reads_per_hour" | "contacts_last_hour" | "spent_sensors" | "silent_sensors", number>;
+  /** `reads_per_hour` is the sum of the sensors' budgets. Unless `whole_hour` is set, there may have been more contacts. */
+  budget: Record<"reads_per_hour" | "contacts_last_hour" | "spent_sensors" | "silent_sensors", number> & {
+    whole_hour: boolean;
+  };
   /** At most five. `load` is the share of a gateway's capacity that is in use. */
   busiest_gateways: { id: string; load: number; contacts_per_s: number }[];
   /** Estimates for the last minutes, as fractions; null where too little is known. */

@@ -9,7 +9,6 @@ const REFRESH_MS = 2000;
 const KEPT_OVERVIEWS = 150;
 const AVERAGED_OVERVIEWS = 15;
 const MOST_NAMED = 8;
-const HOUR_MS = 3_600_000;
 
 const HEALTH = {
   healthy: ["✓ Healthy", "Every copy is up to date."],
@@ -183,15 +182,13 @@ function showNoUsage() {
 }
 
 /** @param {Overview} overview */
-function showUsage({ budget, busiest_gateways, servers }) {
-  const shortestMs = Math.min(...servers.map(({ up_ms }) => up_ms));
-  const since =
-    shortestMs < HOUR_MS ? ` One server has counted only since it started, ${duration(shortestMs)} ago.` : "";
+function showUsage({ budget, busiest_gateways }) {
   const spent = (100 * budget.contacts_last_hour) / Math.max(1, budget.reads_per_hour);
-  setText("budget", `${number(spent, 1)}% of the budget spent`);
+  const counted = `${number(budget.contacts_last_hour)} contacts of the ${number(budget.reads_per_hour)} allowed.`;
+  setText("budget", budget.whole_hour ? `${number(spent, 1)}% of the budget spent` : "Not known");
   setText(
     "budget-detail",
-    `${number(budget.contacts_last_hour)} contacts of the ${number(budget.reads_per_hour)} allowed.${since} ` +
+    (budget.whole_hour ? `${counted} ` : `A server started or left in the past hour. There were at least ${counted} `) +
       `Sensors that cannot be read now: ${number(budget.spent_sensors)}. Silent: ${number(budget.silent_sensors)}.`,
   );
   byId("gateways").replaceChildren(...busiest_gateways.map(({ id, load }) => barRow(id, 100 * load, 100, "%")));

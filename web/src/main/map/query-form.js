@@ -6,6 +6,9 @@ const FIELDS = ["kind", "gte", "lte", "radius", "mode", "count", "lat", "lon", "
 const NEEDED = ["kind", "lat", "lon"];
 const USUAL_RADIUS = "500";
 
+/** The sensors on each page of a whole city. */
+export const CITY_PAGE = 10_000;
+
 /** @type {Query["fields"]} */
 const SHOWN = [
   "id",
@@ -208,7 +211,7 @@ export class QueryForm {
       rejected: /** @type {const} */ ("count"),
     };
     if (this.watches) return range;
-    if (field("mode").value === "all") return { ...range, limit: shape === "city" ? 10_000 : 5000 };
+    if (field("mode").value === "all") return { ...range, limit: shape === "city" ? CITY_PAGE : 5000 };
     return { ...range, mode: "top", limit, ...(this.verifies && { confidence: 1, wait_ms: 3000 }) };
   }
 
@@ -229,7 +232,7 @@ export class QueryForm {
     setText("when", this.#minutes > 0 ? `in ${this.#minutes} min` : "now");
     const { family, unit } = this.kind;
     for (const id of ["gte-unit", "lte-unit"]) setText(id, family === "two-state" ? `(1 is ${unit})` : `(${unit})`);
-    field("live").disabled = this.verifies || this.watches || shape === "city";
+    field("live").disabled = this.verifies || this.watches;
     field("count").disabled = field("mode").value === "all" || this.watches;
   }
 }

@@ -3,7 +3,7 @@
 import { nowMs } from "../client/index.js";
 import { questionInAddress, remember } from "./address.js";
 import { byId, setText } from "./dom.js";
-import { QueryForm } from "./query-form.js";
+import { CITY_PAGE, QueryForm } from "./query-form.js";
 import { firstPages, msUntilReadable } from "./requests.js";
 import { Results, clearResults } from "./results.js";
 import { SensorMap } from "./sensor-map.js";
@@ -144,6 +144,7 @@ export class SearchView {
     const { signal } = this.#searching;
     byId("results").ariaBusy = "true";
     const isCity = this.#form.area().shape === "city";
+    let pages = 1;
     try {
       const { askedMs, answer } = await this.#connection.call(
         async (client) => ({
@@ -155,12 +156,13 @@ export class SearchView {
       signal.throwIfAborted();
       if (!this.#results && (isCity || query.mode === "top") && !this.#form.draws)
         this.#map.fitSensors(answer.candidates);
+      pages = Math.max(1, Math.ceil(answer.candidates.length / CITY_PAGE));
       this.#show(new Results(kind, query, answer, askedMs));
     } catch (error) {
       if (signal.aborted) return;
       this.#withdraw("No answer", `The search failed: ${messageOf(error)}`);
     }
-    this.#repeatLater(() => void this.#search(kind, query));
+    this.#repeatLater(() => void this.#search(kind, query), pages * REPEAT_MS);
   }
 
   /**
@@ -202,10 +204,10 @@ export class SearchView {
   }
 
   /** @param {() => void} search */
-  #repeatLater(search) {
+  #repeatLater(search, afterMs = REPEAT_MS) {
     if (!this.#form.repeats) return;
     const due = () => (isOutOfSight() ? this.#repeatLater(search) : search());
-    this.#repeatTimer = window.setTimeout(due, REPEAT_MS);
+    this.#repeatTimer = window.setTimeout(due, afterMs);
   }
 
   /** Runs each second for the ages, and at the moment that a verification runs out. */

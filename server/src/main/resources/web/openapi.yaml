@@ -1237,6 +1237,7 @@ components:
       properties:
         reads_per_hour: {type: integer, format: int64, description: The sum of the sensors' budgets}
         contacts_last_hour: {type: integer, format: int64}
+        whole_hour: {type: boolean, description: "False if a server is silent, or has started or left in the past hour. Every count of that hour may then be too low."}
         spent_sensors: {type: integer, description: Those whose budgets allow no read now}
         silent_sensors: {type: integer, description: Those that missed their last three contacts}
     GatewayUsage:

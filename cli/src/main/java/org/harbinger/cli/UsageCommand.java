@@ -33,6 +33,9 @@ final class UsageCommand implements Runnable {
         printApps(usage.path("apps"));
         if (!usage.path("complete").asBoolean()) {
             System.out.printf("%n[warning] A server did not answer, so these counts are too low.%n");
+        } else if (!usage.at("/budget/whole_hour").asBoolean()) {
+            System.out.printf(
+                    "%n[warning] A server started or left in the past hour, so the true counts are not known.%n");
         }
     }
 
@@ -41,8 +44,9 @@ final class UsageCommand implements Runnable {
         long allowed = budget.path("reads_per_hour").asLong();
         System.out.printf(
                 Locale.ROOT,
-                "Contacts in the past hour: %,d of the %,d that the budgets allow (%s)%n"
+                "Contacts in the past hour: %s%,d of the %,d that the budgets allow (%s)%n"
                         + "Sensors that cannot be read now: %,d%nSilent sensors: %,d%n%n",
+                budget.path("whole_hour").asBoolean() ? "" : "at least ",
                 contacts,
                 allowed,
                 percent((double) contacts / Math.max(1, allowed)),

@@ -105,7 +105,7 @@ class MonitoringTest {
                     Main.class, Map.of("HARBINGER_URL", server.url, "HARBINGER_TOKEN", server.token), "usage"));
 
             assertThat(printed)
-                    .contains("of the 30 that the budgets allow", "north")
+                    .contains("past hour: at least", "of the 30 that the budgets allow", "north", "are not known")
                     .containsPattern("\\(anonymous\\) +2 +0");
         }
     }

@@ -172,6 +172,7 @@ public final class ContactAudit implements ShardContext.ContactLog {
         Set<String> current = Set.copyOf(rpc.addresses().keySet());
         if (!current.containsAll(servers)) {
             files.noteLoss();
+            recent.noteLoss();
         }
         servers = current;
     }

@@ -26,16 +26,27 @@ public final class RecentCounts {
     private final Clock clock;
     private final long startNanos;
     private long minute;
+    private volatile long lastLossNanos;
 
     RecentCounts(Clock clock) {
         this.clock = clock;
         this.startNanos = clock.monotonicNanos();
+        this.lastLossNanos = startNanos;
     }
 
     public void add(Figure figure, String name) {
         counters.computeIfAbsent(new Key(figure, name), _ -> new Counter())
                 .total
                 .increment();
+    }
+
+    /** Some events up to now are in nobody's counts. So it is at a start, since an earlier run's counts are gone. */
+    void noteLoss() {
+        lastLossNanos = clock.monotonicNanos();
+    }
+
+    boolean coversWholeHour() {
+        return clock.monotonicNanos() - lastLossNanos >= MINUTES * MINUTE_NANOS;
     }
 
     /** Notes the start of a new minute. Call it every few seconds. */

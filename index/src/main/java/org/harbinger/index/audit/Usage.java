@@ -14,9 +14,11 @@ import org.harbinger.index.audit.wire.UsageCount.Figure;
 public final class Usage {
     private final Map<Figure, SortedMap<String, UsageCount>> sums = new EnumMap<>(Figure.class);
     private final boolean complete;
+    private final int servers;
 
-    Usage(List<UsageCount> counts, boolean complete) {
+    Usage(List<UsageCount> counts, boolean complete, int servers) {
         this.complete = complete;
+        this.servers = servers;
         for (UsageCount count : counts) {
             sums.computeIfAbsent(count.getFigure(), _ -> new TreeMap<>()).merge(count.getName(), count, Usage::sum);
         }
@@ -32,6 +34,11 @@ public final class Usage {
     /** False if a server did not answer, so that its counts are missing. */
     public boolean isComplete() {
         return complete;
+    }
+
+    /** False if the totals of the past hour may be too low, because a server is silent, or has started or left in that hour. */
+    public boolean coversWholeHour() {
+        return complete && ofAll(Figure.SERVER_WHOLE_HOUR).getTotal() >= servers;
     }
 
     /** In order of name. */

@@ -2,13 +2,14 @@ package org.harbinger.index.audit;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.harbinger.cluster.Rpc;
 import org.harbinger.index.audit.wire.UsageCount;
+import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.audit.wire.UsageCounts;
 import org.harbinger.index.calls.Service;
 import org.harbinger.index.calls.SharedResult;
@@ -39,31 +40,38 @@ public final class UsageSurvey {
         this.surveys = surveys;
         this.topology = topology;
         rpc.register(Service.USAGE.number(), (_, _) -> here().thenApply(UsageSurvey::encode));
-        surveys.pool(Service.USAGE, UsageCounts.parser(), replies -> encode(sum(replies, true)));
+        surveys.pool(Service.USAGE, UsageCounts.parser(), replies -> encode(sum(replies, true, replies.size())));
     }
 
     /** This server's part. */
     public CompletableFuture<Usage> here() {
-        return census.get()
-                .thenApply(sensors -> new Usage(
-                        Stream.concat(sensors.stream(), recent.counts().stream())
-                                .toList(),
-                        true));
+        return census.get().thenApply(sensors -> {
+            List<UsageCount> counts = new ArrayList<>(sensors);
+            counts.addAll(recent.counts());
+            if (recent.coversWholeHour()) {
+                counts.add(UsageCount.newBuilder()
+                        .setFigure(Figure.SERVER_WHOLE_HOUR)
+                        .setTotal(1)
+                        .build());
+            }
+            return new Usage(counts, true, 1);
+        });
     }
 
     public CompletableFuture<Usage> everywhere() {
-        return surveys.ofAll(Service.USAGE, UsageCounts.parser())
-                .thenApply(replies -> sum(
-                        replies.values(),
-                        replies.keySet().containsAll(topology.get().serverNames())));
+        return surveys.ofAll(Service.USAGE, UsageCounts.parser()).thenApply(replies -> {
+            var servers = topology.get().serverNames();
+            return sum(replies.values(), replies.keySet().containsAll(servers), servers.size());
+        });
     }
 
-    private static Usage sum(Collection<UsageCounts> replies, boolean complete) {
+    private static Usage sum(Collection<UsageCounts> replies, boolean complete, int servers) {
         return new Usage(
                 replies.stream()
                         .flatMap(reply -> reply.getCountsList().stream())
                         .toList(),
-                complete);
+                complete,
+                servers);
     }
 
     private static ByteString encode(Usage usage) {

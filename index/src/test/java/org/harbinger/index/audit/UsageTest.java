@@ -61,6 +61,20 @@ class UsageTest {
         assertThat(usage().isComplete()).isFalse();
     }
 
+    @Test
+    void shouldClaimNoWholeHourUntilEveryServerHasCountedForOne() {
+        assertThat(usage().coversWholeHour()).isFalse();
+        cluster.runSeconds(3_610);
+        assertThat(usage().coversWholeHour()).isTrue();
+
+        cluster.machine("s2").crash();
+        cluster.start("s2");
+        cluster.runSeconds(60);
+
+        assertThat(usage().isComplete()).isTrue();
+        assertThat(usage().coversWholeHour()).isFalse();
+    }
+
     /** No server can tell whether a gateway died just before it transmitted, or just after. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -16,11 +16,12 @@ import org.harbinger.server.http.Route;
 public final class UsageRoute {
     record Report(boolean complete, Budget budget, List<OfGateway> gateways, List<OfApp> apps) {}
 
-    record Budget(long readsPerHour, long contactsLastHour, long spentSensors, long silentSensors) {
+    record Budget(long readsPerHour, long contactsLastHour, boolean wholeHour, long spentSensors, long silentSensors) {
         static Budget of(Usage usage) {
             return new Budget(
                     usage.ofAll(Figure.KIND_READS_PER_HOUR).getTotal(),
                     usage.ofAll(Figure.GATEWAY_CONTACTS).getTotal(),
+                    usage.coversWholeHour(),
                     usage.ofAll(Figure.KIND_SPENT_SENSORS).getTotal(),
                     usage.ofAll(Figure.KIND_SILENT_SENSORS).getTotal());
         }
