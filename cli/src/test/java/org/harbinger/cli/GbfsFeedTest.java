@@ -2,6 +2,7 @@ package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -30,6 +31,7 @@ import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.gbfs.FeedClient;
+import org.harbinger.gateway.gbfs.FeedException;
 import org.harbinger.gateway.gbfs.FeedFollower;
 import org.harbinger.gateway.gbfs.StationRegistrar;
 import org.harbinger.gateway.push.Uploader;
@@ -274,6 +276,34 @@ class GbfsFeedTest {
 
         assertThat(fetched).containsOnlyOnce("refused");
         assertThat(state("p1").reading().value()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"leaves", "leaves during a restart", "loses its time", "has no list", "is ahead", "is gone"})
+    void aStationIsUncheckedWhileItsFeedGivesNoCountForIt(String event) throws Exception {
+        String counted = status(1, 8, true, feedSeconds - 60);
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, counted);
+        FeedFollower follower = follower("station_status");
+        follower.round();
+        assertThat(onlyLabel()).isEqualTo(Label.PREDICTED_MATCH);
+
+        switch (event) {
+            case "loses its time" -> publishStations("station_status", 60, status(1, 0, true, -62_135_596_800L));
+            case "has no list" -> publish("station_status", 60, "{'stations': null}");
+            case "is ahead" ->
+                files.put("station_status", "{\"last_updated\": 4000000000, \"data\": {\"stations\": []}}");
+            case "is gone" -> files.remove("station_status");
+            default -> publishStations("station_status", 60);
+        }
+        FeedFollower next = event.contains("restart") ? follower("station_status") : follower;
+        assertThat(catchThrowable(next::round) instanceof FeedException).isEqualTo(!event.startsWith("l"));
+        assertThat(onlyLabel()).isEqualTo(Label.UNCHECKED);
+
+        publishStations("station_status", 60, counted);
+        next.round();
+        assertThat(onlyLabel()).isEqualTo(Label.PREDICTED_MATCH);
     }
 
     @Test

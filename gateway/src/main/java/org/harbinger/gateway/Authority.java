@@ -1,9 +1,12 @@
 package org.harbinger.gateway;
 
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -11,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The login, host and port of a device's or a broker's URL. {@link URI} gives none of them for a host with an underscore, which RFC 3986
+ * The login, host and port of the URL of a device, a broker or a feed. {@link URI} gives none of them for a host with an underscore, which RFC 3986
  * allows, and which containers and devices often have.
  */
 public final class Authority {
@@ -21,6 +24,7 @@ public final class Authority {
     private static final Pattern PARTS =
             Pattern.compile("((?<login>[^@]*)@)?(?<host>[\\w.-]+|\\[[^]]+])(:(?<port>\\d{0,5}))?");
 
+    private final String scheme;
     private final String login;
     private final String host;
     private final int usualPort;
@@ -34,18 +38,19 @@ public final class Authority {
                     "url must be like %1$s://host or %1$s://user:password@host, with any @, /, ? or # in a login percent-encoded"
                             .formatted(url.getScheme()));
         }
+        scheme = url.getScheme().toLowerCase(Locale.ROOT);
         login = Objects.toString(parts.group("login"), "");
         host = parts.group("host");
-        usualPort = Objects.requireNonNull(USUAL_PORTS.get(url.getScheme()));
+        usualPort = Objects.requireNonNull(USUAL_PORTS.get(scheme));
         int given = Integer.parseInt("0" + Objects.toString(parts.group("port"), ""));
         port = given > 0 ? given : usualPort;
         if (port > 65_535) {
             throw new IllegalArgumentException("url needs a port up to 65535");
         }
-        if (url.getScheme().equals("coap") && !login.isEmpty()) {
+        if (scheme.equals("coap") && !login.isEmpty()) {
             throw new IllegalArgumentException("url has a user's name, which CoAP cannot send");
         }
-        if (url.getScheme().equals("https") && host.contains("_")) {
+        if (scheme.equals("https") && host.contains("_")) {
             throw new IllegalArgumentException("url has an underscore in its host, which no certificate can match");
         }
     }
@@ -57,6 +62,22 @@ public final class Authority {
 
     public int port() {
         return port;
+    }
+
+    /** The host in one spelling. */
+    String canonicalHost() {
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+        return address != null
+                ? address.getHostAddress()
+                : host.toLowerCase(Locale.ROOT).replaceAll("\\.$", "");
+    }
+
+    /** Whether the other is this very server (RFC 9110, 4.2.3), or is the same host's HTTPS where this is its HTTP. */
+    public boolean maySendSecretsTo(Authority other) {
+        boolean isSame = scheme.equals(other.scheme) && port == other.port;
+        boolean isUpgrade =
+                scheme.equals("http") && other.scheme.equals("https") && hasUsualPort() && other.hasUsualPort();
+        return canonicalHost().equals(other.canonicalHost()) && (isSame || isUpgrade);
     }
 
     boolean hasUsualPort() {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -99,7 +98,7 @@ final class Devices {
         String path = url.normalize().getPath();
         return new Resource(
                 url.getScheme().equals("coap"),
-                authority.host().toLowerCase(Locale.ROOT).replaceAll("\\.$", ""),
+                authority.canonicalHost(),
                 // One device may serve both http and https.
                 authority.hasUsualPort() ? 0 : authority.port(),
                 path.replaceAll("/+$", ""),

@@ -5,54 +5,67 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.zip.GZIPInputStream;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocketFactory;
 import org.harbinger.api.Release;
+import org.harbinger.gateway.Authority;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
 
-/** Fetches the files of one feed over HTTP. */
+/** Fetches the files of one feed over HTTP. The JDK's newer client cannot ask a host with an underscore in its name. */
 public final class FeedClient {
     private static final int MOST_BYTES = 64 << 20;
 
     private static final int TIMEOUT_SECONDS = 30;
     private static final int LONGEST_RETRY_AFTER_SECONDS = 3_600;
 
+    static {
+        // Or the library would silently drop a header such as Origin. Header refuses those that would do harm.
+        System.setProperty("sun.net.http.allowRestrictedHeaders", "true");
+    }
+
+    private record Response(int status, Map<String, List<String>> headers, byte[] body) {
+        String header(String name) {
+            return headers.getOrDefault(name, List.of("")).getFirst();
+        }
+    }
+
     private final URI start;
+    private final Authority home;
     private final List<Header> headers;
-    private final HttpClient http;
+    private final SSLSocketFactory secureSockets;
 
     /** {@code headers} may hold secrets, so they go only to the server of {@code start}. */
     public FeedClient(URI start, List<Header> headers, TlsFiles tls) throws IOException {
-        if (!isWeb(start) || start.getRawUserInfo() != null) {
+        if (!isWeb(start) || start.getRawAuthority().contains("@")) {
             throw new IllegalArgumentException("--gbfs must be like https://example.org/gbfs.json");
         }
         this.start = start;
+        this.home = new Authority(start);
         this.headers = headers;
         try {
             SSLContext context = SSLContext.getInstance("TLS");
             context.init(null, tls.trustManagers().getTrustManagers(), null);
-            // Some small servers hang up when they are offered HTTP/2.
-            http = HttpClient.newBuilder()
-                    .version(HttpClient.Version.HTTP_1_1)
-                    .sslContext(context)
-                    .build();
+            secureSockets = context.getSocketFactory();
         } catch (GeneralSecurityException impossible) {
             throw new IllegalStateException("every JVM has TLS", impossible);
         }
@@ -66,13 +79,13 @@ public final class FeedClient {
     FeedFile fetch(URI url) throws FeedException, InterruptedException {
         URI target = url;
         for (int redirects = 0; redirects <= 5; redirects++) {
-            HttpResponse<byte[]> response = get(target);
-            Optional<String> location = response.headers().firstValue("Location");
-            if (response.statusCode() / 100 != 3 || location.isEmpty()) {
-                return FeedFile.parse(target, bodyOf(response));
+            Response response = get(target);
+            String location = response.header("Location");
+            if (response.status / 100 != 3 || location.isEmpty()) {
+                return FeedFile.parse(target, bodyOf(target, response));
             }
             try {
-                target = target.resolve(location.get());
+                target = target.resolve(location);
             } catch (IllegalArgumentException _) {
                 throw new FeedException(target, "redirects to something that is no URL");
             }
@@ -80,20 +93,12 @@ public final class FeedClient {
         throw new FeedException(url, "redirects more than five times");
     }
 
-    private HttpResponse<byte[]> get(URI url) throws FeedException, InterruptedException {
-        if (!isWeb(url)) {
-            throw new FeedException(url, "is not an http:// or https:// URL");
-        }
-        HttpRequest.Builder request = HttpRequest.newBuilder(url)
-                .header("Accept", "application/json, */*;q=0.5")
-                .header("Accept-Encoding", "gzip")
-                .header("User-Agent", Release.USER_AGENT);
-        if (url.resolve("/").equals(start.resolve("/"))) {
-            headers.forEach(header -> request.setHeader(header.name(), header.value()));
-        }
-        var response = http.sendAsync(request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), MOST_BYTES));
+    private Response get(URI url) throws FeedException, InterruptedException {
+        boolean isHome = home.maySendSecretsTo(authorityOf(url));
+        FutureTask<Response> response = new FutureTask<>(() -> exchange(url, isHome ? headers : List.of()));
+        // The library's timeouts are for each read. A virtual thread's socket closes when the thread is interrupted.
+        Thread.startVirtualThread(response);
         try {
-            // A request's own timeout would not cover the body.
             return response.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
         } catch (TimeoutException _) {
             throw new FeedException(url, "took over " + TIMEOUT_SECONDS + " s", Duration.ZERO);
@@ -104,7 +109,8 @@ public final class FeedClient {
                             url,
                             "fails TLS; if its authority is a private one, name it with --source-trust. "
                                     + e.getMessage());
-                case ConnectException _ -> new FeedException(url, "cannot be reached", Duration.ZERO);
+                case ConnectException _, UnknownHostException _ ->
+                    new FeedException(url, "cannot be reached", Duration.ZERO);
                 case Throwable other ->
                     new FeedException(url, "cannot be fetched: " + other.getMessage(), Duration.ZERO);
             };
@@ -113,17 +119,43 @@ public final class FeedClient {
         }
     }
 
-    private static byte[] bodyOf(HttpResponse<byte[]> response) throws FeedException {
-        URI url = response.uri();
-        int status = response.statusCode();
-        if (status != 200) {
+    private Response exchange(URI url, List<Header> more) throws IOException {
+        HttpURLConnection http = (HttpURLConnection) url.toURL().openConnection();
+        try {
+            if (http instanceof HttpsURLConnection https) {
+                https.setSSLSocketFactory(secureSockets);
+            }
+            http.setInstanceFollowRedirects(false);
+            http.setRequestProperty("Accept", "application/json, */*;q=0.5");
+            http.setRequestProperty("Accept-Encoding", "gzip");
+            http.setRequestProperty("User-Agent", Release.USER_AGENT);
+            more.forEach(header -> http.setRequestProperty(header.name(), header.value()));
+            int status = http.getResponseCode();
+            Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            http.getHeaderFields().forEach((name, values) -> fields.put(Objects.toString(name, ""), values));
+            if (status != HttpURLConnection.HTTP_OK) {
+                return new Response(status, fields, new byte[0]);
+            }
+            byte[] body = http.getInputStream().readNBytes(MOST_BYTES + 1);
+            if (body.length <= MOST_BYTES && body.length < http.getContentLengthLong()) {
+                throw new IOException("the download broke off");
+            }
+            return new Response(status, fields, body);
+        } finally {
+            http.disconnect();
+        }
+    }
+
+    private static byte[] bodyOf(URI url, Response response) throws FeedException {
+        int status = response.status;
+        if (status != HttpURLConnection.HTTP_OK) {
             throw new FeedException(
                     url,
                     "answers with the HTTP status " + status,
                     status == 429 || status >= 500 ? retryAfter(response) : null);
         }
-        byte[] body = response.body();
-        if (response.headers().firstValue("Content-Encoding").orElse("").equalsIgnoreCase("gzip")) {
+        byte[] body = response.body;
+        if (body.length <= MOST_BYTES && response.header("Content-Encoding").equalsIgnoreCase("gzip")) {
             try (InputStream unpacked = new GZIPInputStream(new ByteArrayInputStream(body))) {
                 body = unpacked.readNBytes(MOST_BYTES + 1);
             } catch (IOException _) {
@@ -137,12 +169,9 @@ public final class FeedClient {
     }
 
     /** A date counts from the reply's own, since the two clocks may differ. */
-    private static Duration retryAfter(HttpResponse<?> response) {
-        String given = response.headers().firstValue("Retry-After").orElse("");
-        Instant sent = response.headers()
-                .firstValue("Date")
-                .flatMap(FeedClient::httpDate)
-                .orElseGet(Instant::now);
+    private static Duration retryAfter(Response response) {
+        String given = response.header("Retry-After");
+        Instant sent = httpDate(response.header("Date")).orElseGet(Instant::now);
         long seconds = given.matches("\\d{1,18}")
                 ? Long.parseLong(given)
                 : Duration.between(sent, httpDate(given).orElse(sent)).toSeconds();
@@ -153,7 +182,18 @@ public final class FeedClient {
         return Optional.ofNullable(DateFormatter.parseHttpDate(text)).map(Date::toInstant);
     }
 
+    private static Authority authorityOf(URI url) throws FeedException {
+        if (!isWeb(url)) {
+            throw new FeedException(url, "is not an http:// or https:// URL");
+        }
+        try {
+            return new Authority(url);
+        } catch (IllegalArgumentException why) {
+            throw new FeedException(url, "cannot be fetched: its " + why.getMessage());
+        }
+    }
+
     private static boolean isWeb(URI url) {
-        return url.getHost() != null && List.of("http", "https").contains(String.valueOf(url.getScheme()));
+        return url.getRawAuthority() != null && String.valueOf(url.getScheme()).matches("(?i)https?");
     }
 }

@@ -34,7 +34,7 @@ record FeedFile(URI url, JsonNode root, List<Entry> entries) {
     private static final Duration LONGEST_TTL = Duration.ofDays(1);
 
     /** This many fit the heap that the manual gives a gateway. */
-    private static final int MOST_STATIONS = 150_000;
+    static final int MOST_STATIONS = 150_000;
 
     /** {@code id} is empty if it has none. */
     record Entry(String id, Station station) {}

@@ -103,6 +103,18 @@ public final class FeedFollower {
 
     /** Fetches and saves one copy of {@code station_status}, and gives the time left until the next is due. */
     public Duration round() throws FeedException, InterruptedException {
+        try {
+            return saveCopy();
+        } catch (FeedException failure) {
+            // A publisher that cannot be reached has said nothing, and its counts grow old.
+            if (!failure.mayPass()) {
+                uploader.save(readings.doubtAll());
+            }
+            throw failure;
+        }
+    }
+
+    private Duration saveCopy() throws FeedException, InterruptedException {
         FeedFile status = null;
         if (links == null) {
             FeedFile first = client.fetch(client.start());
@@ -125,7 +137,21 @@ public final class FeedFollower {
                 fetchedMillis,
                 uploader::refuse));
         hasWorked = true;
+        if (registrar != null && readings.asOfMillis() > 0) {
+            doubtStationsThatLeftBeforeTheStart(registrar);
+        }
         return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
+    }
+
+    private void doubtStationsThatLeftBeforeTheStart(StationRegistrar registrar) throws InterruptedException {
+        try {
+            uploader.save(registrar.moreOwnStations(idPrefix).stream()
+                    .filter(id -> !lastStations.contains(id) || !registered.contains(id))
+                    .map(id -> StationReadings.doubt(id, idPrefix + id, readings.asOfMillis()))
+                    .toList());
+        } catch (CompletionException failure) {
+            carryOnAfter(failure);
+        }
     }
 
     /** {@code station_information} often has a ttl of a day, and a station should not wait that long. */

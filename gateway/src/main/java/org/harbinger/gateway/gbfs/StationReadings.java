@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
  * frozen feed or a silent station grows old, however often it is fetched.
  *
  * <p>Each copy states every station again, as of that copy. The cluster keeps the latest statement, so nothing here must outlast a restart.
+ * A station for which a newer copy gives no usable count gets a line with no value, which leaves it unchecked until it is stated again.
  */
 final class StationReadings {
     /** A publisher's clock may be this far ahead. More is likely a wrong time zone, which would make old counts look fresh. */
@@ -41,6 +42,9 @@ final class StationReadings {
 
     private static final long MOST_ZONE_MILLIS = 14 * HOUR_MILLIS + SKEW_MILLIS;
 
+    /** A station that has left is doubted in each copy for this long, in case a restore brings its count back. */
+    private static final long MISSED_MILLIS = HOUR_MILLIS;
+
     /**
      * What the feed says of a station.
      *
@@ -49,7 +53,13 @@ final class StationReadings {
     private record Statement(double value, long statedMillis) {}
 
     /** {@code copyMillis} is the time of the newest copy of the file that made the statement, and {@code reportMillis} that of the station's newest count. */
-    private record Sent(Statement statement, long dateMillis, long copyMillis, long reportMillis) {}
+    private record Sent(
+            String sensor, Statement statement, long dateMillis, long copyMillis, long reportMillis, long asOfMillis) {
+        /** Takes this back. The line is no later than it must be, so that the next usable copy overrules it. */
+        Uploader.Entry doubt(String id, long copyAsOfMillis) {
+            return StationReadings.doubt(id, sensor, Math.max(copyAsOfMillis, asOfMillis + 1));
+        }
+    }
 
     private final Map<String, Sent> lastSent = new HashMap<>();
 
@@ -58,6 +68,7 @@ final class StationReadings {
 
     private long misdatedMillis;
     private long lastUpdatedMillis;
+    private long lastAsOfMillis;
 
     /** The reports in the last copy that were later than its {@code last_updated}. */
     private Map<String, Long> reportsAfterUpdate = Map.of();
@@ -85,29 +96,42 @@ final class StationReadings {
         long latestMillis = Math.min(updatedMillis, nowMillis);
         // Of two copies with one time, the one that was fetched later wins.
         long asOfMillis = latestMillis + (nowMillis - latestMillis) / 1000;
-        lastSent.keySet().retainAll(stations.keySet());
+        lastAsOfMillis = asOfMillis;
+        // A cache may serve an older copy after a newer one. Without last_updated, one that has lost its newest report
+        // looks like that.
+        boolean isDated = status.lastUpdatedMillis().isPresent();
         List<Uploader.Entry> entries = new ArrayList<>();
+        lastSent.entrySet().removeIf(sent -> {
+            String id = sent.getKey();
+            boolean isListed = stations.containsKey(id);
+            if ((isListed && sensorOf.apply(id) != null) || (isDated && updatedMillis < sent.getValue().copyMillis)) {
+                return false;
+            }
+            entries.add(sent.getValue().doubt(id, asOfMillis));
+            return isListed
+                    || latestMillis > sent.getValue().copyMillis + MISSED_MILLIS
+                    || lastSent.size() > FeedFile.MOST_STATIONS;
+        });
         stations.forEach((id, station) -> {
             String sensor = sensorOf.apply(id);
             Sent last = lastSent.get(id);
-            // A cache may serve an older copy after a newer one.
-            if (sensor == null || (last != null && updatedMillis < last.copyMillis)) {
+            boolean isOlder = last != null && updatedMillis < last.copyMillis;
+            if (sensor == null || (isDated && isOlder)) {
                 return;
             }
-            boolean isOpen = false;
             try {
                 Names.requireId("id", sensor);
-                isOpen = isOn(station, "is_installed") && isOn(station, "is_renting");
-                // A closure is the publisher's statement. The station itself has often been silent for weeks.
-                Statement statement =
-                        isOpen ? countOf(id, station, nowMillis) : new Statement(Double.NaN, updatedMillis);
-                long lastReportMillis = last == null ? 0 : last.reportMillis;
-                long reportMillis = Double.isNaN(statement.value) ? lastReportMillis : statement.statedMillis;
-                if (reportMillis < lastReportMillis) {
-                    return; // A new copy may come from a backend that lags.
+                Statement statement = statementOf(id, station, last, updatedMillis, nowMillis);
+                if (last != null && isOlder) {
+                    if (Double.compare(statement.value, last.statement.value) != 0) {
+                        entries.add(last.doubt(id, asOfMillis));
+                    }
+                    return;
                 }
+                long reportMillis =
+                        Double.isNaN(statement.value) ? (last == null ? 0 : last.reportMillis) : statement.statedMillis;
                 long dateMillis = dateOf(statement, last, latestMillis);
-                lastSent.put(id, new Sent(statement, dateMillis, updatedMillis, reportMillis));
+                lastSent.put(id, new Sent(sensor, statement, dateMillis, updatedMillis, reportMillis, asOfMillis));
                 entries.add(new Uploader.Entry(
                         new PushedReading(sensor, statement.value, dateMillis)
                                 .asOf(asOfMillis)
@@ -115,14 +139,45 @@ final class StationReadings {
                         "Station " + id));
             } catch (Unusable why) {
                 problems.accept("Station " + id, why.getMessage());
-                if (isOpen && (last == null || Double.isNaN(last.statement.value))) {
-                    entries.add(new Uploader.Entry(PushedReading.reopened(sensor, asOfMillis), "Station " + id));
-                }
+                entries.add(last == null ? doubt(id, sensor, asOfMillis) : last.doubt(id, asOfMillis));
             } catch (Refusal why) {
                 problems.accept("Station " + id, "names no sensor: its " + why.getMessage());
             }
         });
         return entries;
+    }
+
+    /** For when the publisher gives something that is no usable copy at all. */
+    List<Uploader.Entry> doubtAll() {
+        return lastSent.entrySet().stream()
+                .map(sent -> sent.getValue().doubt(sent.getKey(), 0))
+                .toList();
+    }
+
+    /** Of the last usable copy, or 0. */
+    long asOfMillis() {
+        return lastAsOfMillis;
+    }
+
+    static Uploader.Entry doubt(String id, String sensor, long asOfMillis) {
+        return new Uploader.Entry(PushedReading.reopened(sensor, asOfMillis), "Station " + id);
+    }
+
+    private Statement statementOf(String id, Station station, @Nullable Sent last, long updatedMillis, long nowMillis)
+            throws Unusable {
+        if (!isOn(station, "is_installed") || !isOn(station, "is_renting")) {
+            // A closure is the publisher's statement. The station itself has often been silent for weeks.
+            return new Statement(Double.NaN, updatedMillis);
+        }
+        Statement count = countOf(id, station, nowMillis);
+        if (last == null || count.statedMillis >= last.reportMillis) {
+            return count;
+        }
+        // A backend that lags looks the same as a station whose clock has gone back.
+        if (count.value != last.statement.value) {
+            throw new Unusable("has a last_reported that has gone back");
+        }
+        return last.statement;
     }
 
     /** Some large feeds lack {@code last_updated}. Their newest report stands in for it. */

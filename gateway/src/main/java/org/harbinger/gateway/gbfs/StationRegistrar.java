@@ -37,12 +37,18 @@ public final class StationRegistrar {
 
     private static final int BATCH_STATIONS = 5_000;
 
+    /** So that a cluster with millions of other sensors does not hold up the counts. */
+    private static final int MOST_PAGES_AT_ONCE = 10;
+
     /** The last usable description of each station that either file still has. */
     private final Map<String, SensorDraft> described = new HashMap<>();
 
     private final Operator operator;
     private final String gateway;
     private final String kind;
+
+    private @Nullable String listingCursor;
+    private boolean hasListedAll;
 
     public StationRegistrar(Operator operator, String gateway, String kind) {
         this.operator = operator;
@@ -77,6 +83,32 @@ public final class StationRegistrar {
                 problems.accept("Station " + id, "cannot be registered or changed: " + why.getMessage());
             }
         });
+    }
+
+    /**
+     * The next of the stations that the cluster has for this gateway, by their ids in the feed. Each is given once in a process's life.
+     *
+     * @throws CompletionException if the cluster does not answer
+     */
+    List<String> moreOwnStations(String idPrefix) {
+        List<String> ids = new ArrayList<>();
+        String cursor = listingCursor;
+        for (int pages = 0; pages < MOST_PAGES_AT_ONCE && !hasListedAll; pages++) {
+            SensorState.Page page =
+                    operator.listSensors(cursor, BATCH_STATIONS, false).join();
+            page.sensors().stream()
+                    .map(SensorState::sensor)
+                    .filter(sensor -> isOwn(sensor) && sensor.id().startsWith(idPrefix))
+                    .forEach(sensor -> ids.add(sensor.id().substring(idPrefix.length())));
+            cursor = page.nextCursor();
+            hasListedAll = cursor == null;
+        }
+        listingCursor = cursor;
+        return ids;
+    }
+
+    private boolean isOwn(Sensor sensor) {
+        return sensor.gateway().equals(gateway) && sensor.kind().equals(kind);
     }
 
     boolean describesAll(Set<String> ids) {
@@ -117,7 +149,7 @@ public final class StationRegistrar {
                 operator.sensors(List.copyOf(drafts.keySet()), false).join()) {
             Sensor old = state.sensor();
             SensorDraft draft = drafts.remove(old.id());
-            boolean isOwn = old.gateway().equals(gateway) && old.kind().equals(kind);
+            boolean isOwn = isOwn(old);
             if (draft != null && (!draft.couldBe(old) || (!isOwn && draft.metersFrom(old) > SAME_PLACE_METERS))) {
                 refusals.accept(
                         draft.id(),

@@ -107,12 +107,53 @@ class StationReadingsTest {
     }
 
     @Test
-    void anOlderReportInANewerCopyReplacesNothing() throws FeedException {
+    void anOlderReportInANewerCopyReplacesNothingAndLeavesADoubtIfItDiffers() throws FeedException {
         read(NOW - 10, open(1, 0, NOW - 10));
 
-        assertThat(statements(NOW - 5, open(1, 12, NOW - 280))).isEmpty();
+        assertThat(statements(NOW - 5, open(1, 12, NOW - 280))).containsExactly(doubt(1, NOW - 5));
+        assertThat(read(NOW - 4, open(1, 0, NOW - 280))).containsExactly(PushedReading.of("1", 0, 1000 * (NOW - 10)));
         read(NOW - 3, closed(1));
-        assertThat(statements(NOW, open(1, 12, NOW - 280))).isEmpty();
+        assertThat(statements(NOW, open(1, 12, NOW - 280))).containsExactly(doubt(1, NOW));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "{'station_id': 1, 'num_bikes_available': 0, 'last_reported': -62135596800}",
+                "{'station_id': 1, 'num_bikes_available': 0}",
+                "{'station_id': 1, 'num_bikes_available': 0, 'last_reported': 1800007200}",
+                "{'station_id': 1, 'num_bikes_available': null, 'last_reported': 1800000000}",
+                "{'station_id': 1, 'last_reported': 1800000000}",
+                "{'station_id': 1, 'num_bikes_available': 8, 'last_reported': 1800000000, 'is_renting': 'no'}",
+                "{'station_id': null, 'num_bikes_available': 0, 'last_reported': 1800000000}",
+                "{'station_id': 1, 'num_bikes_available': 0}, {'station_id': 1, 'num_bikes_available': 8}"
+            })
+    void aStationForWhichANewerCopyHasNoCountIsInDoubt(String stations) throws FeedException {
+        read(NOW - 10, open(1, 8, NOW - 60));
+
+        assertThat(statements(NOW - 20, stations)).as("an older copy").isEmpty();
+        assertThat(statements(NOW, stations)).containsExactly(doubt(1, NOW));
+    }
+
+    @Test
+    void aFeedWithNoLastUpdatedThatLosesItsNewestStationDoubtsItAsOfALaterTime() throws FeedException {
+        read(0, open(1, 8, NOW) + "," + open(2, 8, NOW - 60));
+
+        assertThat(statements(0, open(2, 8, NOW - 60))).containsExactly(PushedReading.reopened("1", 1000 * NOW + 1));
+    }
+
+    @Test
+    void aStationThatHasLeftIsForgottenInTime() throws FeedException {
+        read(NOW, open(1, 8, NOW));
+        nowSeconds += 3_601;
+
+        assertThat(statements(nowSeconds, "")).containsExactly(doubt(1, nowSeconds));
+        assertThat(statements(nowSeconds, "")).isEmpty();
+    }
+
+    private static PushedReading doubt(int id, long seconds) {
+        return PushedReading.reopened("" + id, 1000 * seconds + (NOW > seconds ? NOW - seconds : 0));
     }
 
     @Test
