@@ -102,6 +102,10 @@ final class GatewayCommand implements Callable<Integer> {
                 gbfs == null || (mqtt == null && devices == null),
                 "--gbfs",
                 "cannot be used with --mqtt or --devices; run a gateway for each");
+        BadUsage.unless(
+                gbfs == null || replies.valueMap.isEmpty(),
+                "--value-map",
+                "cannot be used with --gbfs, whose values are counts");
         try (HarbingerClient client = cluster.connect()) {
             if (mqtt != null) {
                 followBroker(mqtt, uploaderOf(client));

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.harbinger.gateway.Device;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.ReplyFormat;
+import org.harbinger.gateway.ValueMap;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.transfer.DeviceList;
 import org.harbinger.transfer.Source;
@@ -20,6 +21,13 @@ final class ReplyOptions {
             showDefaultValue = Visibility.NEVER,
             description = "Where a JSON reply has its value, as in /data/level.")
     String valuePath = "";
+
+    @Option(
+            names = "--value-map",
+            paramLabel = "PAIRS",
+            showDefaultValue = Visibility.NEVER,
+            description = "What each value stands for, as in 1=0,0=1 or occupied=0,free=1. Any other is not used.")
+    String valueMap = "";
 
     @Option(
             names = "--time-path",
@@ -66,11 +74,16 @@ final class ReplyOptions {
     }
 
     private DeviceList.Declared declared() {
-        return new DeviceList.Declared(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest);
+        return new DeviceList.Declared(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest, valueMap);
     }
 
     private static ReplyFormat formatOf(DeviceList.Declared row) {
         return ReplyFormat.parse(
-                row.valuePath(), row.timePath(), row.inServicePath(), row.inServiceValue(), row.measuresOnRequest());
+                        row.valuePath(),
+                        row.timePath(),
+                        row.inServicePath(),
+                        row.inServiceValue(),
+                        row.measuresOnRequest())
+                .with(ValueMap.parse(row.valueMap()));
     }
 }

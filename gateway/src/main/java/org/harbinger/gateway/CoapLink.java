@@ -137,8 +137,9 @@ final class CoapLink implements DeviceLink, AutoCloseable {
      *
      * @param endpoint first takes a number that stands for the request's address, port and token
      */
-    Armed arm(String sensor, URI device, long seq, Arm arm, Duration patience, LongConsumer endpoint)
+    Armed arm(String sensor, Device listed, long seq, Arm arm, Duration patience, LongConsumer endpoint)
             throws IOException {
+        URI device = listed.url();
         Request request = observing(device, tokens.of(sensor, device));
         Key key = keyOf(request);
         endpoint.accept(tokens.endpoint(sensor, device, socket.sourceFor(key.device())));
@@ -151,8 +152,11 @@ final class CoapLink implements DeviceLink, AutoCloseable {
                         cancel(unkeyed, List.of(), Hold.CANCELLED, patience).answer(), Hold.UNKNOWN);
             }
         }
-        boolean unfit =
-                arm.getEdgesCount() > 0 && (Conditions.gapMillis(arm) == 0 || (old != null && old.seemsRefused));
+        // A device would compare the edges with its own values, and not with what a map makes of them.
+        boolean unfit = arm.getEdgesCount() > 0
+                && (Conditions.gapMillis(arm) == 0
+                        || !listed.format().valueMap().isEmpty()
+                        || (old != null && old.seemsRefused));
         if (arm.getEdgesCount() == 0
                 || unfit
                 || forgotten

@@ -143,7 +143,7 @@ public final class DeviceRadio implements Radio, AutoCloseable {
                 return replyIn(device, http.ask(device, patience), sentMillis).with(Hold.REFUSED);
             }
             CoapLink.Armed armed =
-                    coap.arm(sensor, device.url(), seq, arm, patience, endpoint -> endpoints.put(sensor, endpoint));
+                    coap.arm(sensor, device, seq, arm, patience, endpoint -> endpoints.put(sensor, endpoint));
             if (!devices.isAt(sensor, device.url())) {
                 dropUnlistedArms();
             }

@@ -48,6 +48,17 @@ public final class Payload {
         this.format = format;
     }
 
+    /** With a value map and no path, the body may also be a bare word, such as {@code occupied}. */
+    public static Payload of(byte[] body, ReplyFormat format) throws Unusable {
+        if (format.valuePath() == null && !format.valueMap().isEmpty()) {
+            JsonNode word = JSON.stringNode(new String(body, StandardCharsets.UTF_8));
+            if (!Double.isNaN(format.valueMap().numberFor(word))) {
+                return new Payload(word, format);
+            }
+        }
+        return new Payload(parse(body), format);
+    }
+
     public static JsonNode parse(byte[] body) throws Unusable {
         JsonNode root;
         try {
@@ -83,6 +94,13 @@ public final class Payload {
                     + Objects.toString(format.inServicePath(), String.join(" or ", SERVICE_FLAGS)));
         }
         JsonNode given = valueMember();
+        if (inService && !format.valueMap().isEmpty() && !given.isMissingNode()) {
+            double mapped = format.valueMap().numberFor(given);
+            if (Double.isNaN(mapped)) {
+                throw new Unusable("has a value that value_map does not list");
+            }
+            return mapped;
+        }
         // A quoted number counts only where the operator has pointed at it.
         double value = given.isString() && format.valuePath() == null ? Double.NaN : JsonValues.numberOrBoolean(given);
         if (inService && !Double.isFinite(value)) {
@@ -92,8 +110,8 @@ public final class Payload {
         return inService ? value : Double.NaN;
     }
 
-    boolean isBoolean() {
-        return valueMember().isBoolean();
+    public boolean isBoolean() {
+        return valueMember().isBoolean() && format.valueMap().isEmpty();
     }
 
     /** How old it says that the value is. */

@@ -21,7 +21,7 @@ final class Payloads {
         Payload payload;
         double value;
         try {
-            payload = new Payload(Payload.parse(body), format);
+            payload = Payload.of(body, format);
             value = payload.value();
         } catch (Unusable why) {
             return Reply.unusable("the reply " + why.getMessage());
@@ -43,7 +43,7 @@ final class Payloads {
     /** Whether a body states this very time for its value, and so needs no rounded age. */
     static boolean statesTime(byte[] body, ReplyFormat format, long millis) {
         try {
-            return new Payload(Payload.parse(body), format).takenMillis().equals(OptionalLong.of(millis));
+            return Payload.of(body, format).takenMillis().equals(OptionalLong.of(millis));
         } catch (Unusable _) {
             return false;
         }

@@ -15,9 +15,10 @@ public record ReplyFormat(
         @Nullable JsonPointer timePath,
         @Nullable JsonPointer inServicePath,
         String inServiceValue,
-        boolean measuresOnRequest) {
-    public static final ReplyFormat UNDECLARED = new ReplyFormat(null, null, null, "", false);
-    public static final ReplyFormat ON_REQUEST = new ReplyFormat(null, null, null, "", true);
+        boolean measuresOnRequest,
+        ValueMap valueMap) {
+    public static final ReplyFormat UNDECLARED = new ReplyFormat(null, null, null, "", false, ValueMap.NONE);
+    public static final ReplyFormat ON_REQUEST = new ReplyFormat(null, null, null, "", true, ValueMap.NONE);
 
     public ReplyFormat {
         if (inServicePath == null && !inServiceValue.isEmpty()) {
@@ -37,7 +38,12 @@ public record ReplyFormat(
                 pointer("time_path", timePath),
                 pointer("in_service_path", inServicePath),
                 inServiceValue,
-                measuresOnRequest);
+                measuresOnRequest,
+                ValueMap.NONE);
+    }
+
+    public ReplyFormat with(ValueMap map) {
+        return new ReplyFormat(valuePath, timePath, inServicePath, inServiceValue, measuresOnRequest, map);
     }
 
     private static @Nullable JsonPointer pointer(String column, String text) {

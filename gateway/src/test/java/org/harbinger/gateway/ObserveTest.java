@@ -339,6 +339,21 @@ class ObserveTest implements Radio.Listener {
     }
 
     @Test
+    void aDeviceWhoseValuesAreMappedIsNotArmed() throws Exception {
+        try (Script device = new Script();
+                DeviceRadio radio = radio(device.url(), 0)) {
+            ReplyFormat inverted = ReplyFormat.ON_REQUEST.with(ValueMap.parse("1=0,0=1"));
+            radio.replaceDevices(Map.of("s", new Device(URI.create(device.url()), inverted)));
+            CompletableFuture<Reply> reply = send(radio, 1, ARM);
+            Message request = device.receive();
+            device.send(CoAP.Type.ACK, request.getMID(), null, "1");
+
+            assertThat(request.getOptions().getObserve()).as("a cancel").isEqualTo(1);
+            assertThat(reply.join()).isEqualTo(Reply.fresh(0).with(Hold.REFUSED.single()));
+        }
+    }
+
+    @Test
     void aRejectedReportEndsTheArm() throws Exception {
         try (Libcoap device = new Libcoap(folder);
                 DeviceRadio radio = radio(device.url("/bikes"), 0)) {

@@ -242,6 +242,27 @@ class PayloadsTest {
     }
 
     @Test
+    void aMapTurnsEachSpellingOfAValueAndNoOther() {
+        ValueMap map = ValueMap.parse("1=0, 0=1; Occupied = 0");
+        ReplyFormat bare = ON_REQUEST.with(map);
+        for (String taken : List.of("1", "1.0", "true", "'1'", "'OCCUPIED'")) {
+            assertThat(read(taken, bare)).as(taken).isEqualTo(Reply.fresh(0));
+            assertThat(read("{'value': " + taken + ", 'x': 1}", VALUE_ON_REQUEST.with(map)))
+                    .isEqualTo(Reply.fresh(0));
+        }
+        assertThat(read("occupied\n", bare)).isEqualTo(Reply.fresh(0));
+        assertThat(read("{'value': false}", bare)).isEqualTo(Reply.fresh(1));
+        assertThat(read("{'value': 2, 'in_service': false}", bare)).isEqualTo(Reply.OUT_OF_SERVICE);
+        for (String other : List.of("2", "null", "'free'", "[1]", "1e999")) {
+            assertThat(read("{'value': " + other + "}", bare))
+                    .isEqualTo(Reply.unusable("the reply has a value that value_map does not list"));
+        }
+        for (String wrong : List.of("1", "1=", "=1", "1=free", "1=0,", "1=0,true=1", "a=b=1")) {
+            assertThatThrownBy(() -> ValueMap.parse(wrong)).hasMessageContaining("value_map");
+        }
+    }
+
+    @Test
     void aDeclarationThatCannotWorkIsRefused() {
         assertThatThrownBy(() -> new Device(URI.create("http://a"), ReplyFormat.parse("/value", "", "", "", false)))
                 .hasMessageContaining("needs a time_path");

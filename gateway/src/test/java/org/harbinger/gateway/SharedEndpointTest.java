@@ -47,7 +47,7 @@ class SharedEndpointTest {
                         (_, _, _, _, _) -> {})) {
             Thread.ofPlatform().daemon().start(() -> serve(proxy));
             URI armed = URI.create("coap://127.0.0.1:" + proxy.getLocalPort() + "/one");
-            var _ = link.arm("s", armed, 1, arm, PATIENCE, _ -> {});
+            var _ = link.arm("s", new Device(armed, ReplyFormat.ON_REQUEST), 1, arm, PATIENCE, _ -> {});
             for (int i = 1; i < MESSAGE_IDS; i++) {
                 try {
                     var _ = link.ask(new Device(armed.resolve("/two"), ReplyFormat.ON_REQUEST), PATIENCE);
@@ -57,7 +57,7 @@ class SharedEndpointTest {
             }
             value = "3";
 
-            assertThat(link.arm("s", armed, 65, arm, PATIENCE, _ -> {})
+            assertThat(link.arm("s", new Device(armed, ReplyFormat.ON_REQUEST), 65, arm, PATIENCE, _ -> {})
                             .answer()
                             .map(answer -> new String(answer.body(), UTF_8)))
                     .contains("3");

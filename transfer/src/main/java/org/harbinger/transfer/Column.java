@@ -28,6 +28,7 @@ public enum Column {
     URL(""),
     HTTP_HEADER(""),
     VALUE_PATH(""),
+    VALUE_MAP(""),
     TIME_PATH(""),
     IN_SERVICE_PATH(""),
     IN_SERVICE_VALUE(""),

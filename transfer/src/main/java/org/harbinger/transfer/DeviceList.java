@@ -20,6 +20,7 @@ public final class DeviceList {
             Column.DEVICE,
             Column.HTTP_HEADER,
             Column.VALUE_PATH,
+            Column.VALUE_MAP,
             Column.TIME_PATH,
             Column.IN_SERVICE_PATH,
             Column.IN_SERVICE_VALUE,
@@ -27,8 +28,13 @@ public final class DeviceList {
 
     /** What is declared about a device's replies. A text is empty if it was not given. */
     public record Declared(
-            String valuePath, String timePath, String inServicePath, String inServiceValue, boolean measuresOnRequest) {
-        public static final Declared NOTHING = new Declared("", "", "", "", false);
+            String valuePath,
+            String timePath,
+            String inServicePath,
+            String inServiceValue,
+            boolean measuresOnRequest,
+            String valueMap) {
+        public static final Declared NOTHING = new Declared("", "", "", "", false, "");
     }
 
     /** Where a device is asked, with any headers on a line each. {@code device} is empty unless the sensor shares one. */
@@ -100,7 +106,8 @@ public final class DeviceList {
                     case "true", "yes", "1" -> true;
                     case "false", "no", "0" -> false;
                     default -> throw Refusal.invalid(Column.MEASURES_ON_REQUEST.key(), "must be true or false");
-                });
+                },
+                textOr(row, Column.VALUE_MAP, defaults.valueMap()));
     }
 
     private static String textOr(Row row, Column column, String otherwise) {

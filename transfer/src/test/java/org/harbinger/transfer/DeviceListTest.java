@@ -83,15 +83,18 @@ class DeviceListTest {
     @Test
     void aRowDeclaresItsReplyAndTheOptionsFillItsBlanks() throws IOException {
         String text = """
-                id,url,value_path,time_path,in_service_path,in_service_value,measures_on_request
-                a,coap://a,/data/0/level,/data/0/at,/status,ok,FALSE
-                b,coap://b,,,,,
+                id,url,value_path,time_path,in_service_path,in_service_value,measures_on_request,value_map
+                a,coap://a,/data/0/level,/data/0/at,/status,ok,FALSE,"1=0,0=1"
+                b,coap://b,,,,,,
                 """;
-        Declared options = new Declared("/v", "", "", "", true);
+        Declared options = new Declared("/v", "", "", "", true, "on=1");
 
         assertThat(DeviceList.read(source(text, StandardCharsets.UTF_8), options, (_, declared) -> declared))
-                .isEqualTo(
-                        Map.of("a", new Declared("/data/0/level", "/data/0/at", "/status", "ok", false), "b", options));
+                .isEqualTo(Map.of(
+                        "a",
+                        new Declared("/data/0/level", "/data/0/at", "/status", "ok", false, "1=0,0=1"),
+                        "b",
+                        options));
     }
 
     @Test

@@ -125,7 +125,8 @@ public enum MessageFormat {
                 wrappersTime ? null : shortened(declared.timePath()),
                 shortened(declared.inServicePath()),
                 declared.inServiceValue(),
-                wrappersTime || declared.measuresOnRequest());
+                wrappersTime || declared.measuresOnRequest(),
+                declared.valueMap());
     }
 
     private @Nullable JsonPointer shortened(@Nullable JsonPointer path) {
