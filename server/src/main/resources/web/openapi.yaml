@@ -1101,9 +1101,10 @@ components:
       required: [id, taken_at]
       properties:
         id: {type: [string, integer]}
-        value: {type: number, description: "Required unless the sensor is out of service, state is given, or out_of_service is false beside an as_of"}
+        value: {type: number, description: "Required unless the sensor is out of service, state or unknown is given, or out_of_service is false beside an as_of"}
         state: {type: boolean, description: "In place of a value of 1 or 0. It is refused unless the kind has two states."}
         out_of_service: {type: boolean}
+        unknown: {type: boolean, description: "In place of a value: the sensor said something that gives none. It is unchecked until it gives a value from this time or later."}
         taken_at: {type: string, format: date-time, description: "At most 5 s ahead, and a year back. A repeat must give the same."}
         as_of: {type: string, format: date-time, description: "When the source held this to be the sensor's newest reading. With a later one, a line corrects a value, or with out_of_service false ends an out-of-service, and keeps its taken_at."}
     BulkReport:

@@ -1,16 +1,23 @@
 package org.harbinger.api;
 
 /**
- * What a sensor has sent by itself: a value, or that it is out of service.
+ * What a sensor has sent by itself: a value, that it is out of service, or something that gives no value.
  *
- * @param value NaN if it is out of service, or {@code reopens} with no value to give
+ * @param value NaN if it is out of service, or has no value to give
  * @param takenAtMillis the Unix time at which it was measured. A repeat must give the same.
  * @param isBoolean whether the value, 1 or 0, stands for true or false. Only a kind with two states takes those.
  * @param asOfMillis a time at which its source still held it to be the sensor's newest, or 0. It is not the reading's date.
  * @param reopens whether it takes back any "out of service" that its source gave with an earlier {@code asOfMillis}
+ * @param isUnknown whether the sensor said something at that time which gives no value, so that what it said before is no longer sure
  */
 public record PushedReading(
-        String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis, boolean reopens) {
+        String id,
+        double value,
+        long takenAtMillis,
+        boolean isBoolean,
+        long asOfMillis,
+        boolean reopens,
+        boolean isUnknown) {
     /** Why a cluster with no gateways refuses a reading. It may be about to be restored, so a sender should keep the reading. */
     public static final String CLUSTER_IS_EMPTY = "no sensor has this id, since the cluster is empty";
 
@@ -18,12 +25,22 @@ public record PushedReading(
     public static final String IS_AHEAD =
             "is over 5 s in the future; check the clock and the time zone of whatever set it";
 
+    /** Why a reading that may be from a sensor's former place is refused. */
+    public static final String IS_BEFORE_MOVE =
+            "taken_at is before the sensor's last move, by the servers' clocks; if it was taken since, check the clocks and send a new reading";
+
     public PushedReading {
         Names.requireId("id", id);
         Refusal.require(!Double.isInfinite(value), "value", "must be a number");
         Refusal.require(!isBoolean || value == 0 || value == 1, "value", "must be 0 or 1 for a boolean");
         Refusal.require(asOfMillis == 0 || asOfMillis >= takenAtMillis, "as_of", "must not be before taken_at");
         Refusal.require(!reopens || asOfMillis != 0, "as_of", "is required to reopen a sensor");
+        Refusal.require(!isUnknown || Double.isNaN(value), "unknown", "cannot go with a value");
+    }
+
+    public PushedReading(
+            String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis, boolean reopens) {
+        this(id, value, takenAtMillis, isBoolean, asOfMillis, reopens, false);
     }
 
     public PushedReading(String id, double value, long takenAtMillis, boolean isBoolean, long asOfMillis) {
@@ -48,21 +65,33 @@ public record PushedReading(
         return new PushedReading(id, Double.NaN, takenAtMillis);
     }
 
+    /** Leaves the sensor unchecked until it gives a value that was taken at this time or later. */
+    public static PushedReading unknown(String id, long takenAtMillis) {
+        return new PushedReading(id, Double.NaN, takenAtMillis, false, 0, false, true);
+    }
+
     public static PushedReading reopened(String id, long asOfMillis) {
         return new PushedReading(id, Double.NaN, asOfMillis, false, asOfMillis, true);
     }
 
     public PushedReading asOf(long millis) {
         return new PushedReading(
-                id, value, takenAtMillis, isBoolean, millis, reopens && (millis != 0 || Double.isNaN(value)));
+                id,
+                value,
+                takenAtMillis,
+                isBoolean,
+                millis,
+                reopens && (millis != 0 || Double.isNaN(value)),
+                isUnknown);
     }
 
     /** The same, from a source that held the sensor to be in service at its {@code asOfMillis} if it gives a value. */
     public PushedReading reopening() {
-        return new PushedReading(id, value, takenAtMillis, isBoolean, asOfMillis, !isOutOfService());
+        return new PushedReading(
+                id, value, takenAtMillis, isBoolean, asOfMillis, !isOutOfService() && !isUnknown, isUnknown);
     }
 
     public boolean isOutOfService() {
-        return Double.isNaN(value) && !reopens;
+        return Double.isNaN(value) && !reopens && !isUnknown;
     }
 }

@@ -252,6 +252,29 @@ class ApiTest {
         }
     }
 
+    @Test
+    void aLineThatGivesNoValueLeavesItsSensorUnchecked() throws Exception {
+        ok("PUT", "/v1/sensors/weir", "{'kind':'river-gauge','lat':11,'lon':11,'reads_per_hour':0}");
+        Instant time = Instant.now().minusSeconds(60);
+        for (String said : List.of("'unknown':true", "'value':null", "'value':'NaN'", "'vlaue':1", "'value':9999")) {
+            String line = "{'id':'weir',%s,'taken_at':'%s'}";
+            time = time.plusSeconds(4);
+            ok("POST", "/v1/readings", line.formatted("'value':2", time));
+            assertThat(ok("GET", "/v1/sensors/weir/estimate", "").path("doubt").isNull())
+                    .isTrue();
+
+            JsonNode report = call(200, "POST", "/v1/readings", line.formatted(said, time.plusSeconds(2)), operator());
+
+            int refused = said.contains("unknown") ? 0 : 1;
+            assertThat(report.get("refused")).as(said).hasSize(refused);
+            assertThat(report.get("unchanged").asInt()).as(said).isEqualTo(1 - refused);
+            assertThat(ok("GET", "/v1/sensors/weir/estimate", "").path("doubt").asString())
+                    .as(said)
+                    .isEqualTo("no-evidence");
+        }
+        ok("DELETE", "/v1/sensors/weir", "");
+    }
+
     private static Map<String, String> keyIn(JsonNode made) {
         return Map.of("X-Api-Key", made.path("secret").asString());
     }

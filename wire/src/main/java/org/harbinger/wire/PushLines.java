@@ -14,7 +14,8 @@ public final class PushLines {
     /** In a reply, the servers' Unix time in whole seconds. A proxy may put its own time in {@code Date}. */
     public static final String TIME_HEADER = "harbinger-time";
 
-    private static final List<String> FIELDS = List.of("id", "value", "state", "out_of_service", "taken_at", "as_of");
+    private static final List<String> FIELDS =
+            List.of("id", "value", "state", "out_of_service", "unknown", "taken_at", "as_of");
 
     private PushLines() {}
 
@@ -27,6 +28,16 @@ public final class PushLines {
         return fields.has("out_of_service") ? stated.reopening() : stated;
     }
 
+    /** What is left of a line that {@link #read} refuses. Throws a {@link Refusal} if it has no usable id or time either. */
+    public static PushedReading readAsUnknown(Fields fields) {
+        PushedReading unknown = PushedReading.unknown(fields.id("id"), fields.timeMillis("taken_at"));
+        try {
+            return fields.has("as_of") ? unknown.asOf(fields.timeMillis("as_of")) : unknown;
+        } catch (Refusal ignored) {
+            return unknown;
+        }
+    }
+
     /** A sensor that is out of service matches nothing, so a value beside that is left out. */
     private static PushedReading readingIn(Fields fields) {
         Refusal.require(
@@ -36,6 +47,10 @@ public final class PushLines {
         long takenAtMillis = fields.timeMillis("taken_at");
         if (fields.flag("out_of_service", false)) {
             return PushedReading.outOfService(fields.id("id"), takenAtMillis);
+        }
+        if (fields.flag("unknown", false)) {
+            Refusal.require(!fields.has("state") && !fields.has("value"), "unknown", "cannot go with a value");
+            return PushedReading.unknown(fields.id("id"), takenAtMillis);
         }
         if (fields.has("out_of_service") && fields.has("as_of") && !fields.has("state") && !fields.has("value")) {
             return PushedReading.reopened(fields.id("id"), takenAtMillis);
@@ -55,7 +70,9 @@ public final class PushLines {
                 if (reading.isOutOfService() || reading.reopens()) {
                     json.writeBooleanProperty("out_of_service", reading.isOutOfService());
                 }
-                if (reading.isBoolean()) {
+                if (reading.isUnknown()) {
+                    json.writeBooleanProperty("unknown", true);
+                } else if (reading.isBoolean()) {
                     json.writeBooleanProperty("state", reading.value() == 1);
                 } else if (!Double.isNaN(reading.value())) {
                     json.writeNumberProperty("value", reading.value());

@@ -116,7 +116,7 @@ public record BackedUp(
 
     /** Whether the cluster already has its model and its order. */
     boolean hasOrderOf(Registry.Registered now) {
-        return order.hasNewest() && order.equals(now.order()) && model.equals(now.model());
+        return (order.hasNewest() || order.hasPushed()) && order.equals(now.order()) && model.equals(now.model());
     }
 
     /** Whether its model holds for the sensor as that is registered now. */
@@ -201,7 +201,7 @@ public record BackedUp(
                 .setMisses(misses)
                 .setAnsweredOut(answeredOutOfService)
                 .setModel(model)
-                .setModelOutdated(modelOutdated)
+                .setModelOutdated(modelOutdated || order.getNewest().getDisputed())
                 .setModelVersion(model.isEmpty() ? 0 : 1);
         carried.setPlace(placeOf(sensor));
         if (answeredOutOfService) {

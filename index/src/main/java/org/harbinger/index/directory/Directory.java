@@ -376,7 +376,8 @@ public final class Directory implements Registry {
 
     private static boolean hasLearnt(BackedUp row, Topology topology) {
         return !isBlank(row.sensor(), row.model(), topology)
-                || (row.order().hasNewest() && !row.model().isEmpty());
+                || ((row.order().hasNewest() || row.order().hasPushed())
+                        && !row.model().isEmpty());
     }
 
     private static boolean isBlank(Sensor sensor, ByteString model, Topology topology) {

@@ -115,26 +115,33 @@ final class PushWriter {
     CompletableFuture<BulkResult> push(
             List<PushedReading> readings, String gateway, long nowMillis, RetryDeadline deadline) {
         BulkRows.requireBatch(readings.size());
-        List<Optional<Verdict>> early =
-                readings.stream().map(reading -> refuseTime(reading, nowMillis)).toList();
-        List<Offer> pushes = IntStream.range(0, readings.size())
-                .filter(i -> early.get(i).isEmpty())
-                .mapToObj(i -> new Offer(
-                        pushOf(readings.get(i), gateway, nowMillis),
-                        readings.get(i).isBoolean()))
+        List<Optional<Verdict>> early = readings.stream()
+                .map(reading -> refuseAtOnce(reading, nowMillis))
+                .toList();
+        boolean takesUnusable = shards.takeUnusable();
+        // A line that is refused for being ahead still shows that its sensor has said something newer.
+        int[] sent = IntStream.range(0, readings.size())
+                .filter(i -> early.get(i).isEmpty() || (takesUnusable && isAhead(readings.get(i), nowMillis)))
+                .toArray();
+        List<Offer> pushes = IntStream.of(sent)
+                .mapToObj(i -> offerOf(readings.get(i), gateway, nowMillis))
                 .toList();
         openRequests.incrementAndGet();
         return deadline.untilAll(pushes, UNSETTLED, open -> tryAll(open, deadline.arrival()))
                 .whenComplete((_, _) -> openRequests.decrementAndGet())
                 .thenApply(verdicts -> {
-                    var late = verdicts.iterator();
-                    return resultOf(early.stream()
-                            .map(verdict -> verdict.orElseGet(late::next))
-                            .toList());
+                    List<Optional<Verdict>> all = new ArrayList<>(early);
+                    for (int i = 0; i < sent.length; i++) {
+                        all.set(sent[i], Optional.of(early.get(sent[i]).orElse(verdicts.get(i))));
+                    }
+                    return resultOf(all.stream().map(Optional::orElseThrow).toList());
                 });
     }
 
-    private Optional<Verdict> refuseTime(PushedReading reading, long nowMillis) {
+    private Optional<Verdict> refuseAtOnce(PushedReading reading, long nowMillis) {
+        if (reading.isUnknown() && !shards.takeUnusable()) {
+            return Verdict.refused(Refusal.invalid("unknown", "cannot be used until the upgrade is finalized"));
+        }
         if (reading.asOfMillis() != 0 && !shards.takeAsOf()) {
             return Verdict.refused(Refusal.invalid("as_of", "cannot be used until the upgrade is finalized"));
         }
@@ -149,6 +156,27 @@ final class PushWriter {
                 : Optional.empty();
     }
 
+    private static boolean isAhead(PushedReading reading, long nowMillis) {
+        return Math.max(reading.takenAtMillis(), reading.asOfMillis()) > nowMillis + EvidenceAge.SKEW_MILLIS;
+    }
+
+    private static Offer offerOf(PushedReading reading, String gateway, long nowMillis) {
+        if (!isAhead(reading, nowMillis)) {
+            return new Offer(pushOf(reading, gateway, nowMillis), reading.isBoolean());
+        }
+        if (reading.takenAtMillis() <= nowMillis + EvidenceAge.SKEW_MILLIS) {
+            return new Offer(
+                    pushOf(PushedReading.unknown(reading.id(), reading.takenAtMillis()), gateway, nowMillis), false);
+        }
+        Push.Builder push = pushOf(reading, gateway, nowMillis).toBuilder()
+                .setMisdated(true)
+                .setUnknown(Double.isNaN(reading.value()) && !reading.isOutOfService())
+                .clearTakenAtMs()
+                .clearAheadMs()
+                .clearAsOfMs();
+        return new Offer(push.build(), false);
+    }
+
     private static Push pushOf(PushedReading reading, String gateway, long nowMillis) {
         Push.Builder push = Push.newBuilder()
                 .setId(reading.id())
@@ -156,6 +184,7 @@ final class PushWriter {
                 .setAheadMs((int) Math.max(0, reading.takenAtMillis() - nowMillis))
                 .setAsOfMs(reading.asOfMillis())
                 .setReopens(reading.reopens())
+                .setUnknown(reading.isUnknown())
                 .setGateway(gateway);
         return (Double.isNaN(reading.value()) ? push : push.setValue(reading.value())).build();
     }
@@ -282,14 +311,28 @@ final class PushWriter {
                 && cause.reason() == ClusterException.Reason.NO_MAJORITY;
     }
 
-    /** Gives the other pushes. */
-    private static List<Addressed> refuseUnfitBooleans(List<Addressed> pushes, Topology topology) {
+    /** Gives the pushes to send. A refused one goes as a push with no value, if shards take those. */
+    private List<Addressed> refuseUnfitBooleans(List<Addressed> pushes, Topology topology) {
         List<Addressed> others = new ArrayList<>(pushes.size());
         for (Addressed one : pushes) {
             if (one.isBoolean
                     && topology.requireKind(one.row.getHome().getKind()).family() != Family.TWO_STATE) {
-                one.verdict.complete(Verdict.refused(
-                        Refusal.invalid("state", "is true or false, which only a kind with two states takes")));
+                CompletableFuture<Optional<Verdict>> saved = new CompletableFuture<>();
+                var _ = saved.whenComplete((verdict, failure) -> {
+                    if (failure == null) {
+                        one.verdict.complete(verdict.flatMap(_ -> Verdict.refused(Refusal.invalid(
+                                "state", "is true or false, which only a kind with two states takes"))));
+                    } else {
+                        one.verdict.completeExceptionally(failure);
+                    }
+                });
+                if (shards.takeUnusable()) {
+                    Push unknown =
+                            one.push.toBuilder().clearValue().setUnknown(true).build();
+                    others.add(new Addressed(unknown, false, one.request, one.row, saved));
+                } else {
+                    saved.complete(Verdict.KNOWN);
+                }
             } else {
                 others.add(one);
             }
@@ -402,6 +445,8 @@ final class PushWriter {
                         Refusal.Code.CONFLICT,
                         "taken_at",
                         "taken_at is that of a reading which says something else, and which stays"));
+            case PUSH_FATE_BEFORE_MOVE ->
+                Verdict.refused(new Refusal(Refusal.Code.CONFLICT, "taken_at", PushedReading.IS_BEFORE_MOVE));
             case PUSH_FATE_NOT_HERE, UNRECOGNIZED -> Optional.empty();
         };
     }

@@ -238,6 +238,11 @@ public final class ShardCalls {
         return false;
     }
 
+    /** Whether shards apply a push that gives no usable value or time. */
+    boolean takeUnusable() {
+        return rpc.versions().has(ClusterVersion.RELEASE_0_5);
+    }
+
     /** Whether shards apply a push's {@code as_of}. */
     boolean takeAsOf() {
         return rpc.versions().has(ClusterVersion.SAFER_RULES);

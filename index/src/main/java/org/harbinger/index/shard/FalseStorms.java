@@ -19,18 +19,22 @@ final class FalseStorms {
                 .toArray();
         boolean anyRefused = IntStream.of(inStorms).anyMatch(slot -> {
             double last = forecaster.lastValue(slot);
-            return !Double.isNaN(last) && !kind.accepts(last, state.table.capacity(slot));
+            return !Double.isNaN(last) && !accepts(state, kind, slot, last);
         });
         if (anyRefused) {
             for (int slot : inStorms) {
                 state.arms.set(slot, null);
                 if (state.saferRules()
                         && state.pushNumbers.isWaiting(slot)
-                        && kind.accepts(forecaster.lastValue(slot), state.table.capacity(slot))) {
+                        && accepts(state, kind, slot, forecaster.lastValue(slot))) {
                     Pushes.show(state, slot);
                 }
                 state.keepOnlyHabits(slot);
             }
         }
+    }
+
+    private static boolean accepts(ShardState state, Kind kind, int slot, double value) {
+        return kind.accepts(value, ImpossibleValues.bindingCapacity(state, slot, state.uplinks.asOfMillis(slot)));
     }
 }

@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
@@ -22,7 +23,7 @@ final class Histories {
     static void take(ShardState state, int slot, byte[] uploaded, SavedOrder saved, boolean sparesUndated) {
         Kind kind = state.contents.kind();
         Forecaster forecaster = state.contents.forecaster();
-        byte[] model = withoutFalseEvidence(state, slot, uploaded, sparesUndated);
+        byte[] model = withoutFalseEvidence(state, slot, uploaded, saved, sparesUndated);
         long lastReadMillis = forecaster.lastReadMillis(slot);
         Habits.LastValue end = state.saferRules() ? Habits.lastValue(kind, model) : null;
         boolean counts = true;
@@ -50,6 +51,10 @@ final class Histories {
                 ShownReadings.storeInService(state.table, slot);
             }
         }
+        if (state.uses(ClusterVersion.RELEASE_0_5) && !saved.hasNewest()) {
+            Restatements.keepLatest(state, slot, saved.getPushed().getAsOfMs());
+        }
+        ReadingOrder.withholdIfDisputed(state, slot);
     }
 
     /** For a sensor that was registered before its restore. Says whether the backup has the newest that it has said. */
@@ -85,7 +90,8 @@ final class Histories {
     }
 
     /** Leaves only the habits of a model that ends before the sensor's last move, or in a value that it cannot have measured. */
-    private static byte[] withoutFalseEvidence(ShardState state, int slot, byte[] uploaded, boolean sparesUndated) {
+    private static byte[] withoutFalseEvidence(
+            ShardState state, int slot, byte[] uploaded, SavedOrder saved, boolean sparesUndated) {
         SensorTable table = state.table;
         Kind kind = state.contents.kind();
         byte[] model = uploaded;
@@ -98,6 +104,8 @@ final class Histories {
             model = Habits.aloneUnlessReadAfter(
                     kind, model, state.locationEpochs.get(slot).getSinceMs());
         }
-        return state.kindSpec.getJudgesModels() ? Habits.aloneUnlessPossible(kind, model, table.capacity(slot)) : model;
+        int capacity =
+                ImpossibleValues.bindingCapacity(state, slot, saved.getPushed().getAsOfMs());
+        return state.kindSpec.getJudgesModels() ? Habits.aloneUnlessPossible(kind, model, capacity) : model;
     }
 }

@@ -62,6 +62,9 @@ public final class LocationEpochs {
                         .setSecondTaken(carried.getPushed().getSecondTaken());
             }
         }
+        if (!left.hasPushed() && Restatements.isStated(carried.getPushed().getAsOfMs())) {
+            left.getPushedBuilder().setAsOfMs(-Math.abs(carried.getPushed().getAsOfMs()));
+        }
         LocationEpoch stay = current(carried);
         return stay.equals(NEVER_MOVED) ? left : left.setStay(stay);
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Precision;
 import org.harbinger.api.Reading;
@@ -140,12 +141,47 @@ final class Pushes {
             return PushFate.PUSH_FATE_OTHER_GATEWAY;
         }
         double value = push.hasValue() ? Precision.asWritten(push.getValue()) : Double.NaN;
+        if (state.uses(ClusterVersion.RELEASE_0_5)) {
+            return judge(state, slot, push, value, nowMillis);
+        }
         if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
             if (state.saferRules() && push.getReopens()) {
                 Restatements.endClosure(state, slot, push.getAsOfMs());
             }
             return PushFate.PUSH_FATE_IMPOSSIBLE;
         }
+        return takeUsable(state, slot, push, value, nowMillis);
+    }
+
+    private static PushFate judge(ShardState state, int slot, Push push, double value, long nowMillis) {
+        if (push.getMisdated()) {
+            UnusableReadings.takeMisdatedPush(state, slot, push, value);
+            return PushFate.PUSH_FATE_KNOWN;
+        }
+        int capacity = ImpossibleValues.bindingCapacity(state, slot, push.getAsOfMs());
+        boolean impossible = push.hasValue() && !state.contents.kind().accepts(value, capacity);
+        if (impossible || push.getUnknown()) {
+            forgetIfMisdated(state, slot, nowMillis);
+            UnusableReadings.takePush(state, slot, push, nowMillis);
+            return impossible ? PushFate.PUSH_FATE_IMPOSSIBLE : PushFate.PUSH_FATE_KNOWN;
+        }
+        PushFate fate = takeUsable(state, slot, push, value, nowMillis);
+        boolean saysSomething = push.hasValue() || !push.getReopens();
+        return fate == PushFate.PUSH_FATE_KNOWN && saysSomething && precedesMove(state, slot, push, nowMillis)
+                ? PushFate.PUSH_FATE_BEFORE_MOVE
+                : fate;
+    }
+
+    /** A push that was ahead was dated by its arrival. So its repeat may seem to follow a move that the first try did not. */
+    private static boolean precedesMove(ShardState state, int slot, Push push, long nowMillis) {
+        boolean repeatsDropped = state.newest.get(slot) == null
+                && state.locationEpochs.has(slot)
+                && push.getTakenAtMs() <= state.uplinks.lastMillis(slot);
+        return repeatsDropped
+                || ReadingOrder.precedesMove(state, slot, push.getTakenAtMs() - push.getAheadMs(), nowMillis);
+    }
+
+    private static PushFate takeUsable(ShardState state, int slot, Push push, double value, long nowMillis) {
         forgetIfMisdated(state, slot, nowMillis);
         PushFate restated = state.saferRules() ? Restatements.apply(state, slot, push, value, nowMillis) : null;
         if (restated != null) {
@@ -190,7 +226,7 @@ final class Pushes {
     }
 
     /** Its arrival bounds the date of a push that is ahead. For its order, the clock of the server that took it may be the wrong one. */
-    private static Observation observationIn(Push push, Source source, double value, long nowMillis) {
+    static Observation observationIn(Push push, Source source, double value, long nowMillis) {
         long dateMillis = push.getTakenAtMs() - push.getAheadMs();
         // A time in whole seconds may stand for any moment of that second.
         boolean truncated = push.getAheadMs() == 0 && dateMillis % 1_000 == 0;

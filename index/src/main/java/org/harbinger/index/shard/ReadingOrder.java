@@ -1,5 +1,6 @@
 package org.harbinger.index.shard;
 
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Precision;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
@@ -47,6 +48,15 @@ final class ReadingOrder {
     /** @param askedSince whether it was measured for a probe that was sent after all that is known, whatever the clocks say */
     static Order admit(ShardState state, int slot, Observation seen, boolean askedSince) {
         NewestObservation known = correctsHistory(state, slot, seen) ? null : known(state, slot, seen.heardMillis());
+        if (known != null && !askedSince && followsOnlyByServers(state, seen, known)) {
+            // The read stays the newest, so that the pushes after this one are compared with it too.
+            boolean agrees = known.says(seen.value());
+            if (!agrees) {
+                noteRace(state, slot, seen);
+                dispute(state, slot, known);
+            }
+            return agrees ? Order.EARLIER : Order.DISPUTED;
+        }
         Order order = known == null || askedSince ? Order.LATER : compare(state, slot, seen, known);
         float value = (float) seen.value();
         if (known != null && order == Order.DISPUTED && isRoundedCopy(seen, known)) {
@@ -64,19 +74,45 @@ final class ReadingOrder {
             return Order.EARLIER;
         }
         state.newest.set(slot, next);
+        noteRace(state, slot, seen);
+        if (seen.isOutOfService() || next.disputed()) {
+            withholdForecast(state, slot, seen, next);
+            withholdIfDisputed(state, slot);
+        }
+        if (state.table.sentTickMillis(slot) != 0 && !askedSince && !next.says(state.table.value(slot))) {
+            state.unvouch(slot);
+        }
+        return order;
+    }
+
+    private static void noteRace(ShardState state, int slot, Observation seen) {
         boolean unasked = seen.source() == Source.PUSHED || seen.source() == Source.HISTORY;
         if (unasked && state.table.has(slot, SensorTable.CHARGED)) {
             state.openCharges.computeIfPresent(
                     state.table.id(slot),
                     (_, open) -> open.toBuilder().setRaced(true).build());
         }
-        if (seen.isOutOfService() || next.disputed()) {
-            withholdForecast(state, slot, seen, next);
-        }
-        if (state.table.sentTickMillis(slot) != 0 && !askedSince && !next.says(state.table.value(slot))) {
+    }
+
+    /** Leaves the sensor unchecked, with no probability, until it says something that is surely later than {@code known}. */
+    static void dispute(ShardState state, int slot, NewestObservation known) {
+        state.newest.set(slot, new NewestObservation(known.source(), known.when(), known.value(), true));
+        if (state.table.sentTickMillis(slot) != 0) {
             state.unvouch(slot);
         }
-        return order;
+        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
+            state.table.setAnsweredOut(
+                    slot, TimeInterval.noLaterThan(known.when().latestMillis()));
+        }
+        state.table.setFlag(slot, SensorTable.OUTDATED, true);
+    }
+
+    /** Takes the probability from a sensor whose newest is disputed. Before cluster version 10, a disputed closure kept its 0. */
+    static void withholdIfDisputed(ShardState state, int slot) {
+        NewestObservation known = state.newest.get(slot);
+        if (known != null && known.disputed() && state.uses(ClusterVersion.RELEASE_0_5)) {
+            state.table.setFlag(slot, SensorTable.OUTDATED, true);
+        }
     }
 
     private static Source sourceOf(Observation seen, @Nullable NewestObservation before) {
@@ -121,17 +157,17 @@ final class ReadingOrder {
                 && seen.when().latestMillis() > known.when().earliestMillis() - aheadMillis;
     }
 
-    /**
-     * The same, where the push came first and the answer or report seems to follow it. The gateways' doubt counts only for a read that
-     * the push raced, or gateways that are wrong would dispute every stored sample and report.
-     */
+    /** The same, where the push came first and the answer or report seems to follow it. */
     private static boolean mayPrecedeLastPush(ShardState state, int slot, Observation seen, NewestObservation known) {
-        long aheadMillis = seen.source() == Source.MEASURED_ON_REQUEST
+        boolean today = state.uses(ClusterVersion.RELEASE_0_5);
+        long aheadMillis = today || seen.source() == Source.MEASURED_ON_REQUEST
                 ? mayBeAheadMillis(state)
                 : state.time.getClockError().getGuessedAheadMs();
-        return aheadMillis > 0
+        // A push that only disputed a read has left no time in the newest.
+        boolean disputedByPush = today && known.disputed();
+        return (aheadMillis > 0 || disputedByPush)
                 && seen.source().hasNumber()
-                && (known.source() == Source.PUSHED || known.source() == Source.MIXED)
+                && (disputedByPush || known.source() == Source.PUSHED || known.source() == Source.MIXED)
                 && seen.when().isDated()
                 && state.uplinks.lastMillis(slot) > seen.when().earliestMillis() - aheadMillis;
     }
@@ -143,8 +179,20 @@ final class ReadingOrder {
         return Math.max(error.getGuessedAheadMs(), byGatewaysMillis > EvidenceAge.SKEW_MILLIS ? byGatewaysMillis : 0);
     }
 
+    /** Whether a push follows a read or report by the servers' time, but not by that of most gateways, which is far ahead. */
+    private static boolean followsOnlyByServers(ShardState state, Observation seen, NewestObservation known) {
+        long leadMillis = state.time.getClockError().getGatewaysAheadMs();
+        return leadMillis > EvidenceAge.SKEW_MILLIS
+                && state.uses(ClusterVersion.RELEASE_0_5)
+                && seen.source() == Source.PUSHED
+                && (known.source().hasNumber() || known.source() == Source.MIXED)
+                && known.when().isDated()
+                && precedes(known.when(), seen.when())
+                && seen.when().earliestMillis() < known.when().latestMillis() + leadMillis;
+    }
+
     /**
-     * Whether a push is earlier than a read or report by the gateways' time, which is far ahead of the cluster's. That counts only once
+     * Before cluster version 10. Whether a push is earlier than a read or report by the gateways' time, which is far ahead of the cluster's. That counts only once
      * the read's time by their clocks is near, or each push by the cluster's own time would be disputed meanwhile. For the same reason, only one push disputes each read.
      */
     private static boolean mayPrecedeByGateways(ShardState state, Observation seen, NewestObservation known) {
@@ -197,13 +245,16 @@ final class ReadingOrder {
         if (seen.source() == Source.MEASURED_ON_REQUEST || !next.when().isDated()) {
             return false;
         }
-        long dateMillis = next.when().earliestMillis();
+        return precedesMove(state, slot, next.when().earliestMillis(), seen.heardMillis());
+    }
+
+    static boolean precedesMove(ShardState state, int slot, long dateMillis, long nowMillis) {
         // With no reading, the table holds the date of the last move.
         long movedMillis = state.table.seq(slot) == 0 ? state.table.takenAtMillis(slot) : 0;
         return state.locationEpochs.rulesOut(slot, dateMillis)
                 || (movedMillis != 0
                         && dateMillis <= movedMillis
-                        && movedMillis <= seen.heardMillis() + EvidenceAge.SKEW_MILLIS);
+                        && movedMillis <= nowMillis + EvidenceAge.SKEW_MILLIS);
     }
 
     /** An "out of service" rejects a sensor only if it has a date, and is surely the last thing that it said. */

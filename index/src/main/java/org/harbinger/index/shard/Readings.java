@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import static java.util.Objects.requireNonNull;
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@link ReadingOrder} says whether it is the newest.
  *
  * <p>A value measured before its probe, or with none, is learnt and shown but never verified. One of unknown or great
- * age, or that is a fault code, teaches no more than silence does. A stored sample that is known already, or is older
+ * age teaches no more than silence does, and a fault code goes to {@link UnusableReadings}. A stored sample that is known already, or is older
  * than what is, teaches nothing either, but shows that its sensor answers.
  */
 public final class Readings {
@@ -70,8 +71,11 @@ public final class Readings {
         if (!state.saferRules()) {
             PointReadings.learnPassedReport(state, slot, report, heardMillis);
         } else if (Pushes.hasPassedCharge(state, slot) || report.getSeq() <= state.table.lastSeq(slot)) {
-            Observation seen = ifUsable(state, slot, report, reportIn(state, slot, Source.MIXED, report, heardMillis));
-            if (seen != null) {
+            Observation reported = reportIn(state, slot, Source.MIXED, report, heardMillis);
+            Observation seen = ifUsable(state, slot, report, reported);
+            if (seen == null) {
+                takeIfImpossible(state, slot, report, reported, false);
+            } else {
                 takeAsPush(state, slot, seen, ReadingOrder.admit(state, slot, seen));
             }
         }
@@ -86,6 +90,8 @@ public final class Readings {
         Observation seen = ifUsable(state, slot, close, answer);
         noteSilenceSinceOut(table, slot, seen == null);
         if (seen == null) {
+            takeIfImpossible(
+                    state, slot, close, answer, answer.source() == Source.MEASURED_ON_REQUEST && !charge.getRaced());
             planner.onOutcome(slot, Double.NaN, askedMillis);
             miss(table, slot);
             return;
@@ -146,8 +152,10 @@ public final class Readings {
     }
 
     private static boolean takeReport(ShardState state, int slot, Close report, long heardMillis) {
-        Observation seen = ifUsable(state, slot, report, reportIn(state, slot, Source.REPORTED, report, heardMillis));
+        Observation reported = reportIn(state, slot, Source.REPORTED, report, heardMillis);
+        Observation seen = ifUsable(state, slot, report, reported);
         if (seen == null) {
+            takeIfImpossible(state, slot, report, reported, false);
             miss(state.table, slot);
             return false;
         }
@@ -262,14 +270,25 @@ public final class Readings {
     /** Null if the contact brought nothing, a sample of unknown or great age, or a value that the sensor cannot have measured. */
     static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
         Kind kind = state.contents.kind();
-        boolean dated = seen.source() == Source.MEASURED_ON_REQUEST
+        boolean possible = kind.accepts(seen.value(), state.table.capacity(slot))
+                && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
+        return isOutOfService(close) || (isDated(close, seen) && possible) ? seen : null;
+    }
+
+    private static boolean isDated(Close close, Observation seen) {
+        return seen.source() == Source.MEASURED_ON_REQUEST
                 || (close.getEnding() == Ending.ENDING_STALE_READING
                         && close.hasAgeMs()
                         && 0 <= close.getAgeMs()
                         && close.getAgeMs() <= OLDEST_USEFUL_MILLIS);
-        boolean possible = kind.accepts(seen.value(), state.table.capacity(slot))
-                && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
-        return isOutOfService(close) || (dated && possible) ? seen : null;
+    }
+
+    /** For a contact that brought nothing usable. If it has a date, then it was the value that could not be used. */
+    private static void takeIfImpossible(
+            ShardState state, int slot, Close close, Observation seen, boolean askedSince) {
+        if (isDated(close, seen) && state.uses(ClusterVersion.RELEASE_0_5)) {
+            UnusableReadings.take(state, slot, seen, askedSince);
+        }
     }
 
     static boolean isOutOfService(Close close) {

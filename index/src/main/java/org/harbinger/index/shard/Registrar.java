@@ -133,6 +133,7 @@ final class Registrar {
         }
         if (slot == SensorTable.NO_SLOT) {
             arrive(row, command);
+            ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
             spendIfShared(row);
             return OK;
         }
@@ -165,6 +166,7 @@ final class Registrar {
         } else {
             moveWithin(slot, row, command);
         }
+        ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
             ArmBudgets.forgetEndedArm(state, table.slotOf(row.getId()));

@@ -1,11 +1,12 @@
 package org.harbinger.index.shard;
 
 import static java.util.Objects.requireNonNull;
+import static org.harbinger.index.shard.ReadingOrder.dispute;
 
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
-import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.wire.Push;
 import org.harbinger.index.shard.wire.PushFate;
@@ -44,19 +45,20 @@ final class Restatements {
         long lastMillis = state.uplinks.lastMillis(slot);
         if (asOfMillis == 0) {
             if (push.getTakenAtMs() > lastMillis) {
-                long latestMillis = Math.abs(state.uplinks.asOfMillis(slot));
-                state.uplinks.setAsOfMillis(slot, latestMillis == UNKNOWN_SOURCE ? 0 : -latestMillis);
+                notePlainPush(state, slot);
             } else if (state.uplinks.asOfMillis(slot) > UNKNOWN_SOURCE) {
                 keepBehindClosure(state, slot, value, push.getTakenAtMs() - push.getAheadMs());
             }
             return null;
         }
-        if (Math.abs(state.uplinks.asOfMillis(slot)) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
-            state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
-        }
+        forgetIfMisdated(state, slot, nowMillis);
         if (push.getReopens() && !push.hasValue()) {
-            endClosure(state, slot, asOfMillis);
-            noteReopening(state, slot, asOfMillis);
+            if (state.uses(ClusterVersion.RELEASE_0_5)) {
+                takeBack(state, slot, asOfMillis);
+            } else {
+                endClosure(state, slot, asOfMillis);
+                noteReopening(state, slot, asOfMillis);
+            }
             return PushFate.PUSH_FATE_KNOWN;
         }
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
@@ -82,6 +84,9 @@ final class Restatements {
         if (lastAsOfMillis == UNKNOWN_SOURCE && push.getTakenAtMs() < lastMillis) {
             if (known != null && differs && known.source() == Source.PUSHED && asOfMillis >= lastMillis) {
                 dispute(state, slot, known);
+                if (state.uses(ClusterVersion.RELEASE_0_5)) {
+                    state.uplinks.setAsOfMillis(slot, -asOfMillis);
+                }
             }
             return PushFate.PUSH_FATE_KNOWN;
         }
@@ -124,6 +129,62 @@ final class Restatements {
         return PushFate.PUSH_FATE_KNOWN;
     }
 
+    /** Call it when a push with no {@code as_of} becomes the sensor's last. */
+    static void notePlainPush(ShardState state, int slot) {
+        long latestMillis = Math.abs(state.uplinks.asOfMillis(slot));
+        state.uplinks.setAsOfMillis(slot, latestMillis == UNKNOWN_SOURCE ? 0 : -latestMillis);
+    }
+
+    /** Whether the sensor has ever had a line with an {@code as_of}, given what is stored of that. */
+    static boolean isStated(long asOfMillis) {
+        return Math.abs(asOfMillis) > UNKNOWN_SOURCE;
+    }
+
+    /** A statement with no usable value takes back what its source had stated, and any push of its own time. */
+    static void takeUnusable(ShardState state, int slot, Push push, long nowMillis) {
+        forgetIfMisdated(state, slot, nowMillis);
+        if (push.getAsOfMs() > Math.abs(state.uplinks.asOfMillis(slot))
+                && push.getTakenAtMs() >= state.uplinks.lastMillis(slot)) {
+            state.uplinks.setAsOfMillis(slot, push.getAsOfMs());
+            disputeIfPushed(state, slot);
+        } else {
+            takeBack(state, slot, push.getAsOfMs());
+        }
+    }
+
+    /** For the {@code as_of} in a backup, if the sensor was registered before its restore and the backup has nothing else of it. */
+    static void keepLatest(ShardState state, int slot, long savedAsOfMillis) {
+        if (isStated(savedAsOfMillis)) {
+            takeBack(state, slot, Math.abs(savedAsOfMillis));
+        }
+    }
+
+    /** A line that states nothing leaves in doubt whatever its source may have stated before, and keeps out what that has yet to deliver. */
+    private static void takeBack(ShardState state, int slot, long asOfMillis) {
+        long lastAsOfMillis = state.uplinks.asOfMillis(slot);
+        if (asOfMillis <= Math.abs(lastAsOfMillis)
+                || (lastAsOfMillis == UNKNOWN_SOURCE && asOfMillis < state.uplinks.lastMillis(slot))) {
+            return;
+        }
+        state.uplinks.setAsOfMillis(slot, lastAsOfMillis > UNKNOWN_SOURCE ? asOfMillis : -asOfMillis);
+        if (lastAsOfMillis > 0) {
+            disputeIfPushed(state, slot);
+        }
+    }
+
+    static void disputeIfPushed(ShardState state, int slot) {
+        NewestObservation known = state.newest.get(slot);
+        if (known != null && (known.source() == Source.PUSHED || known.source() == Source.MIXED)) {
+            dispute(state, slot, known);
+        }
+    }
+
+    private static void forgetIfMisdated(ShardState state, int slot, long nowMillis) {
+        if (Math.abs(state.uplinks.asOfMillis(slot)) > nowMillis + 2 * EvidenceAge.SKEW_MILLIS) {
+            state.uplinks.setAsOfMillis(slot, 0); // It is from a clock that has been set back.
+        }
+    }
+
     /**
      * Takes a new value that a later statement has overtaken. That statement lacked it, and would have left it in doubt. Any correction
      * that came between the two will seem out of date.
@@ -152,7 +213,7 @@ final class Restatements {
         return inferred != null && inferred.when().equals(known.when());
     }
 
-    /** A reopening may overtake the closure that it ends. So it leaves its source's last value in doubt, as that closure would have. */
+    /** Before cluster version 10. A reopening may overtake the closure that it ends. So it leaves its source's last value in doubt, as that closure would have. */
     private static void noteReopening(ShardState state, int slot, long asOfMillis) {
         NewestObservation known = state.newest.get(slot);
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
@@ -168,7 +229,7 @@ final class Restatements {
         }
     }
 
-    /** Leaves the sensor unchecked, if the newest thing known of it is a closure that this source may have stated earlier. */
+    /** Before cluster version 10. Leaves the sensor unchecked, if the newest thing known of it is a closure that this source may have stated earlier. */
     static void endClosure(ShardState state, int slot, long asOfMillis) {
         NewestObservation known = state.newest.get(slot);
         long lastAsOfMillis = state.uplinks.asOfMillis(slot);
@@ -230,17 +291,5 @@ final class Restatements {
             forecaster.importCorrected(slot, model, value);
         }
         return taken;
-    }
-
-    private static void dispute(ShardState state, int slot, NewestObservation known) {
-        state.newest.set(slot, new NewestObservation(known.source(), known.when(), known.value(), true));
-        if (state.table.sentTickMillis(slot) != 0) {
-            state.unvouch(slot);
-        }
-        if (state.table.has(slot, SensorTable.ANSWERED_OUT)) {
-            state.table.setAnsweredOut(
-                    slot, TimeInterval.noLaterThan(known.when().latestMillis()));
-        }
-        state.table.setFlag(slot, SensorTable.OUTDATED, true);
     }
 }

@@ -23,7 +23,7 @@ public final class SavedOrders {
     /** It is {@link #NONE} before cluster version 9, so the last release can restore a backup from then. */
     public static SavedOrder of(Carried carried) {
         if (!carried.hasNewest()) {
-            return NONE;
+            return Restatements.isStated(carried.getPushed().getAsOfMs()) ? onlyAsOf(carried.getPushed()) : NONE;
         }
         SavedOrder.Builder saved =
                 SavedOrder.newBuilder().setNewest(carried.getNewest()).setMissedSinceOut(carried.getMissedSinceOut());
@@ -34,6 +34,14 @@ public final class SavedOrders {
             saved.setPushed(carried.getPushed().toBuilder().clearNumbers().clearReport());
         }
         return saved.build();
+    }
+
+    /** Release 0.4.0 refuses an order with no time at all, and ignores that of an "out of service" for a sensor that is in service. */
+    private static SavedOrder onlyAsOf(Pushed pushed) {
+        return SavedOrder.newBuilder()
+                .setOutOfServiceAt(Interval.getDefaultInstance())
+                .setPushed(Pushed.newBuilder().setAsOfMs(-Math.abs(pushed.getAsOfMs())))
+                .build();
     }
 
     /** For a model whose sensor has said something itself, no later than the model's end. */

@@ -219,6 +219,9 @@ public final class ShardState {
 
     private void takeRulesOfVersion10() {
         rulesVersion = ClusterVersion.RELEASE_0_5.number();
+        IntStream.range(0, table.slots())
+                .filter(table::isLive)
+                .forEach(slot -> ReadingOrder.withholdIfDisputed(this, slot));
     }
 
     void takeSaferRules() {

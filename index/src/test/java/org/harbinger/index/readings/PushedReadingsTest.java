@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Label;
@@ -173,6 +174,35 @@ class PushedReadingsTest {
                 .containsExactly("0 taken_at", "1 taken_at", "2 id", "3 id", "4 value", "5 value", "8 taken_at");
         assertThat(List.of(result.created(), result.unchanged())).containsOnly(1);
         assertThat(cluster.await(cluster.registry().get("d")).reading().value()).isEqualTo(3);
+    }
+
+    @Test
+    void aNewerLineThatIsRefusedLeavesItsSensorUnchecked() {
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        List<LongFunction<PushedReading>> refused = List.of(
+                millis -> PushedReading.of("d", 255, millis),
+                millis -> new PushedReading("d", 1, millis, true),
+                millis -> PushedReading.of("d", 0, millis + 3_600_000),
+                millis -> PushedReading.outOfService("d", millis + 3_600_000),
+                millis -> PushedReading.of("d", 0, millis).asOf(millis + 3_600_000));
+        for (LongFunction<PushedReading> line : refused) {
+            cluster.runSeconds(2);
+            long millis = cluster.sim.nowMillis();
+            cluster.await(cluster.registry().push(List.of(PushedReading.of("d", 20, millis - 1_000)), ""));
+            assertThat(cluster.await(cluster.registry().push(List.of(line.apply(millis)), "south"))
+                            .refused())
+                    .as("by another gateway's key")
+                    .hasSize(1);
+            assertThat(cluster.search("s0", TestCluster.everything()).rows().probability(0))
+                    .isNotNaN();
+
+            BulkResult result = cluster.await(cluster.registry().push(List.of(line.apply(millis)), ""));
+
+            assertThat(result.refused()).hasSize(1);
+            assertThat(cluster.search("s0", TestCluster.everything()).rows().probability(0))
+                    .as("%s", line.apply(millis))
+                    .isNaN();
+        }
     }
 
     @Test

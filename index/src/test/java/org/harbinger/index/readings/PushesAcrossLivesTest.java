@@ -69,7 +69,7 @@ class PushesAcrossLivesTest {
         cluster.await(cluster.registry().put(dock(40)));
         cluster.runSeconds(1);
 
-        assertThat(push(ahead).reading()).isNull();
+        assertThat(pushFromFormerPlace(ahead).reading()).isNull();
 
         cluster.runSeconds(1);
         assertThat(push(PushedReading.of("d", 3, cluster.sim.nowMillis() + 4_000))
@@ -167,7 +167,7 @@ class PushesAcrossLivesTest {
 
         restore(saved, false);
 
-        assertThat(push(elsewhere).reading().value()).isZero();
+        assertThat(pushFromFormerPlace(elsewhere).reading().value()).isZero();
     }
 
     @Test
@@ -202,6 +202,13 @@ class PushesAcrossLivesTest {
     private Registered push(PushedReading reading) {
         assertThat(cluster.await(cluster.registry().push(List.of(reading), "")).refused())
                 .isEmpty();
+        return cluster.await(cluster.registry().get("d"));
+    }
+
+    private Registered pushFromFormerPlace(PushedReading reading) {
+        assertThat(cluster.await(cluster.registry().push(List.of(reading), "")).refused())
+                .extracting(row -> row.refusal().getMessage())
+                .containsExactly(PushedReading.IS_BEFORE_MOVE);
         return cluster.await(cluster.registry().get("d"));
     }
 

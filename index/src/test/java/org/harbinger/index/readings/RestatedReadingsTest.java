@@ -51,7 +51,11 @@ class RestatedReadingsTest {
         place("d", 51.501);
         cluster.runSeconds(30);
 
-        push(said("d", CLOSED, 1020, 1020), said("d", 20, 990, 1025));
+        push(said("d", CLOSED, 1020, 1020));
+        assertThat(cluster.await(cluster.registry().push(List.of(said("d", 20, 990, 1025)), ""))
+                        .refused())
+                .extracting(row -> row.refusal().getMessage())
+                .containsExactly(PushedReading.IS_BEFORE_MOVE);
 
         assertThat(label()).isEqualTo(Label.UNCHECKED);
         assertThat(cluster.await(cluster.registry().get("d")).reading()).isNull();

@@ -45,7 +45,7 @@ class StoredOutOfServiceTest {
         Rows rows = afterAnswering(ageMillis, 0);
 
         assertThat(rows.label(0)).isEqualTo(Label.UNCHECKED);
-        assertThat(rows.probability(0)).isZero();
+        assertThat(rows.probability(0)).as("it may be from before the reading").isNaN();
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -33,7 +34,7 @@ final class OneDock {
     static final double OUT = Double.NaN;
 
     long nowMillis = 1_800_000_000_123L;
-    ShardState state = PushesTest.opened();
+    ShardState state;
 
     private final Registration.Builder row = Registration.newBuilder()
             .setId("s")
@@ -46,6 +47,11 @@ final class OneDock {
     private long tickMillis;
 
     OneDock() {
+        this(ClusterVersion.RELEASE_0_5);
+    }
+
+    OneDock(ClusterVersion rules) {
+        state = PushesTest.opened(rules);
         place(null);
     }
 
@@ -93,6 +99,10 @@ final class OneDock {
         Close.Builder close =
                 close(seq, value, ageMillis > 0).setAgeMs(ageMillis).setHeardAtMs(heardMillis + leaderAheadMillis);
         contacts(Contacts.newBuilder().addCloses(close));
+    }
+
+    void miss(long seq) {
+        contacts(Contacts.newBuilder().addCloses(close(seq, 0, false).setEnding(Ending.ENDING_NO_REPLY)));
     }
 
     void report(long seq, double value, long heardMillis) {

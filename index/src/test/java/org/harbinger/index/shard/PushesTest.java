@@ -1,6 +1,7 @@
 package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_BEFORE_MOVE;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_IMPOSSIBLE;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
@@ -10,6 +11,7 @@ import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_OTHER_GATEWAY;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
@@ -381,8 +383,8 @@ class PushesTest {
         place(row(2).setLat(1).setCarried(carried));
         nowMillis += 1_000;
 
-        assertThat(push(5, -1_500)).isEqualTo(PUSH_FATE_KNOWN);
-        assertThat(push(OUT, -1_400)).isEqualTo(PUSH_FATE_KNOWN);
+        assertThat(push(5, -1_500)).isEqualTo(PUSH_FATE_BEFORE_MOVE);
+        assertThat(push(OUT, -1_400)).isEqualTo(PUSH_FATE_BEFORE_MOVE);
         assertThat(push(6, 0)).isEqualTo(PUSH_FATE_NEWEST);
 
         assertShown(6, 2);
@@ -421,8 +423,12 @@ class PushesTest {
     }
 
     static ShardState opened() {
+        return opened(ClusterVersion.RELEASE_0_5);
+    }
+
+    static ShardState opened(ClusterVersion rules) {
         ShardState opened = ShardStateTest.opened();
-        opened.takeSaferRules();
+        opened.takeRules(rules);
         return opened;
     }
 

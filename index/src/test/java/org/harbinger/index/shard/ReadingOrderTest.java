@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.shard.OneDock.OUT;
+import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_BEFORE_MOVE;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_NEWEST;
@@ -368,7 +369,7 @@ class ReadingOrderTest {
         dock.state = PushesTest.opened();
         dock.place(Carried.newBuilder().setLastSeq(3).build());
 
-        assertThat(dock.push(9, dock.nowMillis - 1_000)).isEqualTo(PUSH_FATE_KNOWN);
+        assertThat(dock.push(9, dock.nowMillis - 1_000)).isEqualTo(PUSH_FATE_BEFORE_MOVE);
     }
 
     @Test

@@ -7,14 +7,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Range;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed's statements, mixed with what the sensor itself says. */
 class RestatementOrdersTest {
@@ -139,7 +140,6 @@ class RestatementOrdersTest {
     }
 
     @Test
-    @ExpectedToFail("a refused line notes no as_of, since that would hide corrections of the value that goes on ageing")
     void aRefusedCountMayOvertakeTheClosureThatItEnds() {
         OneDock dock = new OneDock();
         long millis = dock.nowMillis - 60_000;
@@ -150,13 +150,14 @@ class RestatementOrdersTest {
         assertThat(dock.evidence()).isNotEqualTo(OneDock.named(OUT));
     }
 
-    @Test
-    void aRefusedCountEndsAClosureAndNothingElse() {
-        OneDock dock = new OneDock();
+    @ParameterizedTest
+    @CsvSource({"SAFER_RULES, 12", "RELEASE_0_5, unchecked"})
+    void aRefusedCountEndsAClosure(ClusterVersion rules, String afterValue) {
+        OneDock dock = new OneDock(rules);
         long millis = dock.nowMillis - 60_000;
         new Line(12, millis, millis).sendTo(dock);
         reopen(dock, Push.newBuilder().setValue(-1), millis + 10_000);
-        assertThat(dock.evidence()).isEqualTo("12");
+        assertThat(dock.evidence()).isEqualTo(afterValue);
 
         new Line(OUT, millis + 20_000, millis + 20_000).sendTo(dock);
         reopen(dock, Push.newBuilder().setValue(-1), millis + 30_000);

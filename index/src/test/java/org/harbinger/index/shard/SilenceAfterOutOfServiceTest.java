@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 /** The replica restarts after every read. */
 class SilenceAfterOutOfServiceTest {
-    /** No dock holds this, so it counts as no answer. */
+    /** Stands for a read that goes unanswered. */
     private static final double NOTHING = -1;
 
     private final OneDock dock = new OneDock();
@@ -45,7 +45,11 @@ class SilenceAfterOutOfServiceTest {
 
     private void read(double... answers) {
         for (double answer : answers) {
-            dock.answer(dock.charge(false), answer);
+            if (answer == NOTHING) {
+                dock.miss(dock.charge(false));
+            } else {
+                dock.answer(dock.charge(false), answer);
+            }
             dock.run(60_000);
             dock.restart();
         }

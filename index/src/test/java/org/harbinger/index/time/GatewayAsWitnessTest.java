@@ -289,11 +289,12 @@ class GatewayAsWitnessTest {
         assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.PREDICTED_MATCH);
     }
 
+    /** It follows the push by either time, or the gateways are too far off to be believed. */
     @ParameterizedTest
-    @ValueSource(ints = {-300_000, -86_400_000})
-    void shouldTakeAStoredSampleAfterAPushThoughAllGatewaysAreBehind(int aheadMillis) {
+    @CsvSource({"-300000, 310000", "-86400000, 120000"})
+    void shouldTakeAStoredSampleAfterAPushThoughAllGatewaysAreBehind(int aheadMillis, int pushAgeMillis) {
         startWithAllGatewaysOff(aheadMillis);
-        push(DOCK, 0, cluster.sim.nowMillis() - 120_000);
+        push(DOCK, 0, cluster.sim.nowMillis() - pushAgeMillis);
         cluster.reply = Reply.aged(12, 1_000);
 
         cluster.demand(DOCK);
@@ -327,16 +328,45 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "true servers see the same beside wrong gateways", withExceptions = AssertionError.class)
     void shouldLetNoEarlierPushReplaceAReadSoonAfterItUnderAClockThatIsFarBehind() {
         start(1, -120_000);
         long takenMillis = cluster.sim.nowMillis() - 60_000;
         read();
         cluster.runSeconds(61);
 
-        push(DOCK, 0, takenMillis);
+        for (int i = 0; i < 3; i++) {
+            push(DOCK, 20, takenMillis + 1_000L * i);
+
+            assertThat(value()).isEqualTo(7);
+            assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
+        }
+    }
+
+    @Test
+    void shouldLetNoEarlierPushInBehindOneThatAgreesWithTheRead() {
+        start(1, -120_000);
+        long takenMillis = cluster.sim.nowMillis() - 60_000;
+        read();
+        cluster.runSeconds(62);
+
+        push(DOCK, 7, takenMillis);
+        push(DOCK, 20, takenMillis + 1_000);
 
         assertThat(value()).isEqualTo(7);
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
+    }
+
+    /** The sample is the earlier, but the servers date it two minutes late. */
+    @Test
+    void shouldLetNoEarlierStoredSampleReplaceAPushUnderAClockThatIsFarAhead() {
+        start(1, 120_000);
+        push(DOCK, 0, cluster.sim.nowMillis());
+        cluster.reply = Reply.aged(12, 30_000);
+
+        cluster.demand(DOCK);
+
+        assertThat(value()).isZero();
+        assertThat(rowOf(DOCK).label(0)).isEqualTo(Label.UNCHECKED);
     }
 
     private void startWithAllGatewaysOff(int aheadMillis) {

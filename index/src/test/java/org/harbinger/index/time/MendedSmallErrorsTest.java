@@ -9,10 +9,10 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.BulkResult;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each server in turn starts 1.5 s ahead, and its wall clock is put right. It takes that back at only 1 ms a second. */
 @Tag("fast")
@@ -49,17 +49,22 @@ class MendedSmallErrorsTest {
         assertThat(cluster.search("s0", unwaiting).rows().label(0)).isEqualTo(Label.UNCHECKED);
     }
 
+    /** A move is dated by the time that most servers keep. */
     @Test
-    @ExpectedToFail(value = "a move is dated by the time that most servers keep", withExceptions = AssertionError.class)
-    void shouldTakeAPushFromJustAfterAMove() {
+    void shouldRefuseAPushFromJustAfterAMoveAndTakeTheNext() {
         cluster.await(cluster.registry().put(Sensor.of("d", TestCluster.KIND, "north", 51.6, -0.12)));
         cluster.sim.runFor(Duration.ofMillis(500));
 
-        assertThat(push()).isTrue();
+        assertThat(push().refused())
+                .extracting(row -> row.refusal().getMessage())
+                .containsExactly(PushedReading.IS_BEFORE_MOVE);
+
+        cluster.runSeconds(2);
+        assertThat(push().created()).isOne();
     }
 
-    private boolean push() {
+    private BulkResult push() {
         PushedReading reading = PushedReading.of("d", 0, cluster.sim.nowMillis());
-        return cluster.await(cluster.registry().push(List.of(reading), "")).created() == 1;
+        return cluster.await(cluster.registry().push(List.of(reading), ""));
     }
 }

@@ -7,10 +7,10 @@ import java.util.List;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.directory.Registry.BulkResult;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A minority of clocks is off by too little to be outvoted, and a sensor that only pushes is moved. */
 class MoveUnderSmallErrorTest {
@@ -91,23 +91,19 @@ class MoveUnderSmallErrorTest {
         }
     }
 
+    /** Neither server of a pair can tell which clock is the true one. */
     @Test
-    @ExpectedToFail(
-            value = "neither server of a pair can tell which clock is the true one",
-            withExceptions = AssertionError.class)
-    void shouldTakeAPushFromJustAfterAMoveThroughTheFastServerOfAPair() {
-        assertTakesAPushAfterAMoveInAPair(1_500);
+    void shouldRefuseAPushFromJustAfterAMoveThroughTheFastServerOfAPair() {
+        assertRefusesAPushAfterAMoveInAPair(1_500);
     }
 
+    /** With no majority, moves are dated by the latest time. */
     @Test
-    @ExpectedToFail(
-            value = "with no majority, moves are dated by the latest time",
-            withExceptions = AssertionError.class)
-    void shouldTakeAPushFromJustAfterAMoveWhileTheTimeIsAGuess() {
-        assertTakesAPushAfterAMoveInAPair(120_000);
+    void shouldRefuseAPushFromJustAfterAMoveWhileTheTimeIsAGuess() {
+        assertRefusesAPushAfterAMoveInAPair(120_000);
     }
 
-    private void assertTakesAPushAfterAMoveInAPair(long aheadMillis) {
+    private void assertRefusesAPushAfterAMoveInAPair(long aheadMillis) {
         cluster = new TestCluster(1, 2);
         List<String> servers = cluster.running();
         servers.forEach(server -> cluster.machine(server).losePower());
@@ -118,6 +114,11 @@ class MoveUnderSmallErrorTest {
         put("s1", "d", 51.6);
         cluster.sim.runFor(Duration.ofMillis(300));
 
+        PushedReading reading = PushedReading.of("d", 20, cluster.sim.nowMillis());
+        assertThat(isTaken("s1", reading)).isFalse();
+        assertThat(isTaken("s1", reading)).as("its repeat").isFalse();
+
+        cluster.sim.runFor(Duration.ofMillis(aheadMillis));
         assertThat(isTaken("s1", PushedReading.of("d", 20, cluster.sim.nowMillis())))
                 .isTrue();
     }
@@ -128,9 +129,13 @@ class MoveUnderSmallErrorTest {
                 .put(new Sensor(id, TestCluster.KIND, "north", lat, -0.12, "", 0, 0, false)));
     }
 
+    /** A push that is not taken must be refused, with the cause. */
     private boolean isTaken(String server, PushedReading reading) {
-        return cluster.await(cluster.node(server).registry().push(List.of(reading), ""))
-                        .created()
-                == 1;
+        BulkResult result = cluster.await(cluster.node(server).registry().push(List.of(reading), ""));
+        assertThat(result.unchanged()).isZero();
+        assertThat(result.refused())
+                .allMatch(
+                        row -> PushedReading.IS_BEFORE_MOVE.equals(row.refusal().getMessage()));
+        return result.created() == 1;
     }
 }

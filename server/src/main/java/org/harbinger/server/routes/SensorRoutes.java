@@ -30,6 +30,7 @@ import org.harbinger.index.audit.Contact;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ClosedParts;
+import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.server.http.Request;
 import org.harbinger.server.http.Route;
 import org.harbinger.wire.Bodies;
@@ -257,6 +258,8 @@ public final class SensorRoutes {
                         ? null
                         : Instant.ofEpochMilli(found.stay().getSinceMs()),
                 RestoreRoutes.smallMoves(found.stay()),
-                withModel && found.order().hasNewest() ? found.order().toByteArray() : null);
+                withModel && !found.order().equals(SavedOrders.NONE)
+                        ? found.order().toByteArray()
+                        : null);
     }
 }
