@@ -22,6 +22,7 @@ from sources import (
     OneServer,
     Publisher,
     await_ready,
+    back_up,
     log,
     register,
     search,
@@ -45,13 +46,13 @@ with OneServer() as rig:
     publisher = Publisher()
     publisher.publish([(f"docks/{id}", {"value": 12, "time": time.time()}) for id in ids])
     until(lambda: set(values(rig).values()) == {12}, "the first readings")
-    assert rig.command("backup", "backup.jsonl.gz")[0] == 0
+    back_up(rig, "bridge")
 
     rig.kill(1)
     publisher.publish([(f"docks/{id}", {"value": 0, "time": time.time()}) for id in ids])
     if CONTROL:
         stop(rig, "bridge")
-    rig.start_anew()
+    rig.start_anew(keep_token=True)
     time.sleep(5)  # The operator types the next command.
     code, said = rig.command("restore", "backup.jsonl.gz", "--old-cluster-stopped")
     assert code == 0, said

@@ -18,6 +18,7 @@ from sources import (
     CONTROL,
     Feed,
     OneServer,
+    back_up,
     count,
     follow_feed,
     gbfs_file,
@@ -38,8 +39,8 @@ with OneServer() as rig:
         lambda: gbfs_file(1, (count(n, bikes, time.time()) for n in stations)),
     )
     follow_feed(rig)
-    assert rig.command("backup", "backup.jsonl.gz")[0] == 0
-    rig.start_anew()
+    back_up(rig, "follower")
+    rig.start_anew(keep_token=True)
     if not CONTROL:
         stations.append(4)
     feed.await_rounds(3)

@@ -16,6 +16,7 @@ from sources import (
     CONTROL,
     Feed,
     OneServer,
+    back_up,
     count,
     follow_feed,
     gbfs_file,
@@ -37,12 +38,12 @@ with OneServer() as rig:
     )
     follow_feed(rig)
     if not CONTROL:
-        assert rig.command("backup", "backup.jsonl.gz")[0] == 0
+        back_up(rig, "follower")
     stations.append(2)
     until(lambda: values(rig).get("2"), "the new station")
     if CONTROL:
-        assert rig.command("backup", "backup.jsonl.gz")[0] == 0
-    rig.start_anew()
+        back_up(rig, "follower")
+    rig.start_anew(keep_token=True)
     code, said = rig.command("restore", "backup.jsonl.gz", "--old-cluster-stopped")
     assert code == 0, said
     feed.await_rounds(2)

@@ -93,6 +93,20 @@ def stop(rig, name):
     rig.processes[name].wait()
 
 
+def back_up(rig, source):
+    """Takes a backup, and then gives the cluster and a source a token that the backup lacks.
+
+    A cluster that restores the backup may have that token too, so the source can keep running through the loss.
+    """
+    assert rig.command("backup", "backup.jsonl.gz")[0] == 0
+    stop(rig, source)
+    assert rig.command("replace-token", "--out", "later.token")[0] == 0
+    with open(rig.folder + "/later.token") as file:
+        rig.token = file.read().strip()
+    spawn(rig, source, *rig.processes[source].args[1:])
+    await_ready(rig, source)
+
+
 def register(rig, ids, kind="bike-dock"):
     """Registers sensors that only push, for the gateway b."""
     rig.must("PUT", "/v1/gateways/b", {})

@@ -28,7 +28,8 @@ import time
 from common import Lone, load, run, stamp
 
 control = "--control" in sys.argv
-gateways = [{"id": f"g{n}", "address": "127.0.0.1:9", "reads_per_s": 1, "paused": False} for n in range(40)]
+# They have no address, since one that has is resumed only if it answers.
+gateways = [{"id": f"g{n}", "paused": False} for n in range(40)]
 
 with Lone() as rig:
 

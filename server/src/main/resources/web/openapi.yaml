@@ -12,7 +12,7 @@ info:
 
 
     Replies under /v1 carry `Harbinger-Generation: CLUSTER.NUMBER`. If the number is below the highest that you have seen
-    for that cluster, the reply comes from a server that a forced recovery has left behind. Discard it, and ask another server.
+    for that cluster, the reply comes from a server that a forced recovery or a restore has left behind. Discard it, and ask another server.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security: [{operator: []}]
 
@@ -488,7 +488,7 @@ paths:
       tags: [Access]
       summary: List apps' keys
       parameters:
-        - {name: hashes, in: query, schema: {type: boolean}, description: "Add each secret's hash, for a backup. It is a 409 without a User-Agent header, or for a `harbinger` command that is older than the cluster."}
+        - {name: hashes, in: query, schema: {type: boolean}, description: "Add the hashes of the keys, of the token and of the ended secrets, for a backup. It is a 409 without a User-Agent header, or for a `harbinger` command that is older than the cluster."}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Keys"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -512,6 +512,19 @@ paths:
       parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/key-confirmations:
+    post:
+      operationId: confirmKeys
+      tags: [Access]
+      summary: Turn keys on again after a forced recovery of the metadata
+      description: That recovery may have lost a revocation, so every key gets a 503 until it is confirmed.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/KeyConfirmationInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/KeyConfirmation"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/operator-token:
     put:
@@ -747,13 +760,26 @@ paths:
       operationId: restoreKey
       tags: [Cluster]
       summary: Add a backup's key, unless its name is in use or it was revoked here
-      description: "`saved` is 1 if the cluster then has that key, and otherwise 0."
+      description: "`saved` is 1 if the cluster then has that key, and otherwise 0. A key that can push is refused."
       parameters: [{$ref: "#/components/parameters/ticket"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RestoreKeyInput"}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restores/current/ended-secrets:
+    post:
+      operationId: endSecrets
+      tags: [Cluster]
+      summary: Take on the secrets that had ended in the cluster of a backup
+      description: None of them is ever taken here, and a key that has one is revoked. It is a 409 if the operator's token is among them.
+      parameters: [{$ref: "#/components/parameters/ticket"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EndedSecretsInput"}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/EndedSecrets"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/versions:
     post:
@@ -775,14 +801,14 @@ paths:
       description: One on each line, all or none. Those that ran in the backup are then paused, even if the cluster had them already, unless `may_run` is set.
       parameters:
         - {$ref: "#/components/parameters/ticket"}
-        - {name: may_run, in: query, schema: {type: boolean}, description: "No other cluster can be reading their sensors. Those that ran in the backup are added running, or resumed if only a restore paused them."}
+        - {name: may_run, in: query, schema: {type: boolean}, description: "No other cluster can be reading their sensors. Those that ran in the backup are added running, or resumed if only a restore paused them. One that is here already runs only if it answers this cluster."}
       requestBody:
         required: true
         content:
           application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Gateway"}}}
           application/jsonl: {schema: {$ref: "#/components/schemas/Gateway"}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Saved"}}}}
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/RestoredGateways"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/restores/current/sensors:
     post:
@@ -1181,7 +1207,7 @@ components:
         push: {type: string, description: "The gateway for whose sensors it may push readings. On an existing key, a change needs new_secret."}
         new_secret: {type: boolean, description: "Replace the secret of an existing key"}
         proposed_secret: {type: string, minLength: 32, maxLength: 256, description: "A random secret, in case one is made. A repeat with the same one shows it again."}
-        secret_hash: {type: string, description: "Keep the secret that has this hash, as a restore does"}
+        secret_hash: {type: string, description: "Keep the secret that has this hash. One that was ever revoked or replaced gets a 409, as it does in proposed_secret."}
     Key:
       type: object
       required: [name, queries_per_s]
@@ -1191,11 +1217,40 @@ components:
         push: {type: string}
         secret_hash: {type: string}
         secret: {type: string, description: "Shown once, when it is made"}
+        "off": {type: boolean, description: "Present while it waits to be confirmed after a forced recovery"}
     Keys:
       type: object
       required: [keys]
       properties:
         keys: {type: array, items: {$ref: "#/components/schemas/Key"}}
+        token_hash: {type: string, description: "That of the operator's token"}
+        ended_hashes: {type: array, items: {type: string}, description: "Those of every key and token that was revoked or replaced"}
+    KeyConfirmationInput:
+      type: object
+      properties:
+        names: {type: array, items: {type: string}, description: "Give this or all, and not both"}
+        all: {type: boolean}
+    KeyConfirmation:
+      type: object
+      required: [confirmed]
+      properties:
+        confirmed: {type: array, items: {type: string}, description: "The names of the keys that were off"}
+    EndedSecretsInput:
+      type: object
+      required: [hashes]
+      properties:
+        hashes: {type: array, maxItems: 500, items: {type: string}}
+    EndedSecrets:
+      type: object
+      required: [revoked]
+      properties:
+        revoked: {type: array, items: {type: string}, description: "The names of the keys that had one of them"}
+    RestoredGateways:
+      type: object
+      required: [saved, silent]
+      properties:
+        saved: {type: integer}
+        silent: {type: array, items: {type: string}, description: "The ids of those that are paused only because they do not answer this cluster"}
     Challenge:
       type: object
       required: [challenge]
@@ -1406,6 +1461,8 @@ components:
         epoch: {type: integer, description: "Rises with each forced recovery"}
         incomplete: {type: boolean, description: "A restore or a recovery is unfinished, or sensors are known to be missing"}
         kinds_with_max_age: {type: array, items: {type: string}, description: "Those whose max_age_s is not the default"}
+        credentials: {type: string, description: "The id of the credentials that its servers run on"}
+        generation: {type: string, description: "As in the header Harbinger-Generation"}
     BackupStart:
       type: object
       required: [backup_mark]
@@ -1441,6 +1498,7 @@ components:
         highest_seq: {type: integer, format: int64, description: "The highest sequence number in the backup"}
         highest_version: {type: integer, format: int64, description: "The highest version of a sensor in the backup, if that is of another cluster. Versions then leap past all that it gave out."}
         takes_over: {type: boolean, description: "Whether this cluster takes the place of another that has stopped. Versions then leap even if the backup was restored here before."}
+        follows: {type: string, description: "With takes_over: the generation that the other cluster stated. This one then states a later one under the same id."}
     Problem:
       type: object
       required: [type, title, status, detail]

@@ -15,6 +15,7 @@ import org.harbinger.client.Operator;
 import org.harbinger.transfer.Pages;
 import org.harbinger.wire.Json;
 import org.harbinger.wire.Model;
+import org.harbinger.wire.RestoreBasis;
 import org.harbinger.wire.SensorState;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,16 @@ final class BackupCommand implements Runnable {
                 .path("backup_mark")
                 .asString();
         BackupFile.Catalog catalog = catalogOf(operator);
-        BackupFile.Origin origin =
-                new BackupFile.Origin(whole.basis().cluster(), whole.basis().kindsWithMaxAge(), mark);
+        RestoreBasis basis = whole.basis();
+        SecretHashes secrets = SecretHashes.of(operator);
+        BackupFile.Origin origin = new BackupFile.Origin(
+                basis.cluster(),
+                basis.kindsWithMaxAge(),
+                mark,
+                basis.credentials(),
+                basis.generation(),
+                secrets.tokenHash(),
+                secrets.endedHashes());
         Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
             requireCovered(operator, catalog, sensors);
             return BackupFile.Lines.of(sensors);
@@ -84,9 +93,7 @@ final class BackupCommand implements Runnable {
     }
 
     static List<BackupFile.Key> keysOf(Operator operator) {
-        return Json.MAPPER.treeToValue(
-                operator.call("GET", "/v1/keys?hashes=true", null).join().path("keys"),
-                new TypeReference<List<BackupFile.Key>>() {});
+        return SecretHashes.of(operator).keys();
     }
 
     /** Refuses to write a backup that lacks a kind, or a gateway that the cluster has. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
@@ -54,12 +55,27 @@ final class BackupFile {
      * As in {@link RestoreBasis}. Older backups have none.
      *
      * @param backupMark by which its cluster can tell that it has gained no sensor since; null in a backup of 0.2.0
+     * @param tokenHash that of the operator's token. Like the credentials, the generation and the ended hashes, it is null before 0.5.0.
+     * @param endedHashes those of every key and token that had been revoked or replaced
      */
     record Origin(
             String cluster,
             @Nullable List<String> kindsWithMaxAge,
-            @Nullable String backupMark) {
-        static final Origin UNKNOWN = new Origin("", null, null);
+            @Nullable String backupMark,
+            @Nullable String credentials,
+            @Nullable String generation,
+            @Nullable String tokenHash,
+            @Nullable List<String> endedHashes) {
+        static final Origin UNKNOWN = new Origin("", null, null, null, null, null, null);
+
+        /** What its cluster stated to clients. An older backup has only the id, which is 1 for a cluster that has none. */
+        String generationOrFirst() {
+            return generation != null ? generation : (cluster == null || cluster.isEmpty() ? "1" : cluster) + ".0";
+        }
+
+        List<String> endedOrNone() {
+            return endedHashes == null ? List.of() : endedHashes;
+        }
 
         /** Whether the backup is known to be of that very cluster. */
         boolean is(RestoreBasis basis) {
@@ -86,7 +102,11 @@ final class BackupFile {
             String name,
             double queriesPerSecond,
             String secretHash,
-            @Nullable String push) {}
+            @Nullable String push) {
+        boolean mayPush() {
+            return push != null && !push.isEmpty();
+        }
+    }
 
     /** Some sensors, as JSON Lines. */
     record Lines(byte[] json, int count) {
@@ -178,38 +198,57 @@ final class BackupFile {
         }
     }
 
-    /** Hands {@code file}'s sensors to {@code batches}, and gives its first line. Damage may show only at the end. */
-    static Head read(Path file, Consumer<Lines> batches) throws IOException {
+    /** Only the first line, which says nothing of whether the rest is whole. */
+    static Head headOf(Path file) throws IOException {
+        return read(file, null);
+    }
+
+    /** Hands {@code file}'s sensors to any {@code batches}, and gives its first line. Damage may show only at the end. */
+    static Head read(Path file, @Nullable Consumer<Lines> batches) throws IOException {
         requireFile(file);
         try (BufferedReader lines = new BufferedReader(new InputStreamReader(
                 new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES), StandardCharsets.UTF_8))) {
-            String first = lines.readLine();
-            JsonNode head = Json.MAPPER.readTree(first == null ? "" : first);
-            if (head.path("format").asInt(0) != FORMAT || !PARTS.stream().allMatch(head::hasNonNull)) {
-                throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
+            Head head = parseHead(file, lines.readLine());
+            if (batches != null) {
+                readSensors(lines, batches);
             }
-            if (PARTS.stream().flatMap(part -> head.path(part).valueStream()).anyMatch(JsonNode::isNull)) {
-                throw new IOException(file + " is damaged: a list in its first line holds a null");
-            }
-            StringBuilder batch = new StringBuilder();
-            int count = 0;
-            for (String line = lines.readLine(); line != null || count > 0; line = lines.readLine()) {
-                if (line != null) {
-                    batch.append(line).append('\n');
-                    count++;
-                }
-                if (line == null || count == Operator.BATCH_ROWS || batch.length() >= BATCH_CHARS) {
-                    batches.accept(new Lines(batch.toString().getBytes(StandardCharsets.UTF_8), count));
-                    batch.setLength(0);
-                    count = 0;
-                }
-            }
-            JsonNode origin = ((ObjectNode) head).remove(ORIGIN);
-            return new Head(
-                    Json.MAPPER.treeToValue(head, Catalog.class),
-                    origin == null || origin.isNull() ? Origin.UNKNOWN : Json.MAPPER.treeToValue(origin, Origin.class));
+            return head;
         } catch (ZipException | EOFException | JacksonException damaged) {
             throw new IOException(file + " is damaged, cut short or not a backup", damaged);
+        }
+    }
+
+    private static Head parseHead(Path file, @Nullable String line) throws IOException {
+        JsonNode head = Json.MAPPER.readTree(line == null ? "" : line);
+        if (head.path("format").asInt(0) != FORMAT || !PARTS.stream().allMatch(head::hasNonNull)) {
+            throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
+        }
+        if (Stream.concat(
+                        PARTS.stream().map(head::path),
+                        Stream.of(head.path(ORIGIN).path("ended_hashes")))
+                .flatMap(JsonNode::valueStream)
+                .anyMatch(JsonNode::isNull)) {
+            throw new IOException(file + " is damaged: a list in its first line holds a null");
+        }
+        JsonNode origin = ((ObjectNode) head).remove(ORIGIN);
+        return new Head(
+                Json.MAPPER.treeToValue(head, Catalog.class),
+                origin == null || origin.isNull() ? Origin.UNKNOWN : Json.MAPPER.treeToValue(origin, Origin.class));
+    }
+
+    private static void readSensors(BufferedReader lines, Consumer<Lines> batches) throws IOException {
+        StringBuilder batch = new StringBuilder();
+        int count = 0;
+        for (String line = lines.readLine(); line != null || count > 0; line = lines.readLine()) {
+            if (line != null) {
+                batch.append(line).append('\n');
+                count++;
+            }
+            if (line == null || count == Operator.BATCH_ROWS || batch.length() >= BATCH_CHARS) {
+                batches.accept(new Lines(batch.toString().getBytes(StandardCharsets.UTF_8), count));
+                batch.setLength(0);
+                count = 0;
+            }
         }
     }
 }

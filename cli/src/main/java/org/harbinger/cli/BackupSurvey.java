@@ -62,6 +62,7 @@ final class BackupSurvey {
             written = Files.getLastModifiedTime(file).toInstant();
             check(head.catalog());
             var _ = RestoreRoutes.markOf(head.origin().markOrNone());
+            var _ = RestoreRoutes.generationOf("generation", head.origin().generationOrFirst());
             head.catalog().kinds().forEach(kind -> kinds.remove(kind.name()));
             kindsHere.forEach(kind -> kinds.remove(kind.name()));
             Refusal.require(kinds.isEmpty(), "kinds", "lacks " + kinds + ", of which it has sensors");

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -34,6 +35,11 @@ import tools.jackson.databind.util.RawValue;
 final class CatalogRestore {
     private static final int MOST_NAMED = 10;
     private static final String PAUSED = "No sensor is read behind these gateways, which are paused";
+    private static final String SILENT =
+            "These gateways do not answer this cluster, so they are paused, and no sensor is read behind them";
+
+    /** A server opens a connection to each, and waits only seconds for all the handshakes. */
+    private static final int MOST_CALLED_AT_ONCE = 1_000;
 
     private final Operator operator;
     private final BackupFile.Head head;
@@ -211,16 +217,28 @@ final class CatalogRestore {
     }
 
     /**
-     * Resumes the gateways that ran in another cluster's backup and that a restore paused, and gives lines for the operator.
-     * Every budget must have been counted as spent first.
+     * Resumes the gateways that ran in another cluster's backup, that a restore paused, and that answer this cluster. Gives lines for
+     * the operator. Every budget must have been counted as spent first.
      */
     List<String> takeOver() {
         if (isOwn()) {
             return List.of();
         }
-        restore(saved.gateways(), true);
-        List<String> paused = pausedThoughRan(List.of());
-        return paused.isEmpty() ? List.of() : List.of(line(PAUSED, paused));
+        List<String> silent = saved.gateways().stream()
+                .gather(Gatherers.windowFixed(MOST_CALLED_AT_ONCE))
+                .flatMap(some -> restore(some, true).stream())
+                .toList();
+        List<String> paused = lacking(pausedThoughRan(List.of()), silent, id -> id);
+        List<String> lines = new ArrayList<>();
+        if (!paused.isEmpty()) {
+            lines.add(line(PAUSED, paused));
+        }
+        if (!silent.isEmpty()) {
+            lines.add(line(SILENT, silent));
+            lines.add(
+                    "Restart each with this cluster's credentials. Then run this again, or resume one with: harbinger gateways resume ID");
+        }
+        return lines;
     }
 
     private List<String> pausedThoughRan(List<Gateway> hereBefore) {
@@ -234,12 +252,18 @@ final class CatalogRestore {
                 .toList();
     }
 
-    private void restore(List<Gateway> gateways, boolean mayRun) {
-        if (!gateways.isEmpty()) {
-            RawValue lines = new RawValue(new String(Json.lines(gateways), StandardCharsets.UTF_8));
-            operator.call("POST", "/v1/restores/current/gateways?may_run=" + mayRun, lines)
-                    .join();
+    /** Gives the ids of those that would run, if they answered this cluster. */
+    private List<String> restore(List<Gateway> gateways, boolean mayRun) {
+        if (gateways.isEmpty()) {
+            return List.of();
         }
+        RawValue lines = new RawValue(new String(Json.lines(gateways), StandardCharsets.UTF_8));
+        return operator.call("POST", "/v1/restores/current/gateways?may_run=" + mayRun, lines)
+                .join()
+                .path("silent")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
     }
 
     /** An older release could remove a gateway as its first sensor was registered. Only the operator resumes these. */

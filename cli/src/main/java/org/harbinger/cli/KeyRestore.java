@@ -4,8 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.harbinger.client.Operator;
 import org.harbinger.wire.Json;
+import org.harbinger.wire.RestoreBasis;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -14,10 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
  * knew which were revoked afterwards.
  */
 record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
-    /** The names of the keys that now work, and of those that were revoked or replaced in this cluster. */
-    record Result(List<String> restored, List<String> leftOut) {}
+    /** The names of the keys that now work, and of those that were revoked or replaced. Keys that can push are never restored. */
+    record Result(List<String> restored, List<String> leftOut, List<BackupFile.Key> pushers) {}
 
-    /** Reads the whole file, so that nothing is taken from a damaged one. */
+    /** Reads the whole file, so that nothing is taken from a damaged one. The secrets that had ended in its cluster then end here. */
     static KeyRestore of(Operator operator, Path file) {
         BackupFile.Head head;
         try {
@@ -25,23 +31,44 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
         } catch (IOException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
-        if (head.origin().is(Wholeness.basisOf(operator))) {
+        RestoreBasis basis = Wholeness.basisOf(operator);
+        if (head.origin().is(basis)) {
             throw new IllegalArgumentException(
                     "this is the cluster's own backup, and a key that was revoked here stays revoked; make a new one with: harbinger keys put");
         }
+        RestoredAccess access = new RestoredAccess(operator, head);
+        access.requireAllowed(basis);
+        access.endSecrets(false).forEach(System.out::println);
         return new KeyRestore(operator, head.catalog().keys());
     }
 
-    /** Lines that name every saved key whose name is not among those {@code present}, and say how to confirm it. */
+    /** Lines that name every saved key whose name is not among those {@code present}, and say how to get it back. */
     List<String> unconfirmed(List<BackupFile.Key> present) {
-        List<String> names = new ArrayList<>(namesOf(saved));
-        names.removeAll(namesOf(present));
-        return names.isEmpty()
+        Set<String> here = Set.copyOf(namesOf(present));
+        Map<Boolean, List<BackupFile.Key>> byPush = saved.stream()
+                .filter(key -> !here.contains(key.name()))
+                .collect(Collectors.partitioningBy(BackupFile.Key::mayPush));
+        List<String> apps = namesOf(byPush.getOrDefault(false, List.of()));
+        List<String> lines = new ArrayList<>();
+        if (!apps.isEmpty()) {
+            lines.add("These keys do not work here, since they may have been revoked after the backup: "
+                    + String.join(", ", apps) + ".");
+            lines.add("Bring back those that are still good with: harbinger keys restore FILE NAME... (or --all)");
+        }
+        lines.addAll(wayToNew(byPush.getOrDefault(true, List.of())));
+        return lines;
+    }
+
+    /** Lines that say how to make these push keys anew; none if there are none. */
+    static List<String> wayToNew(List<BackupFile.Key> pushers) {
+        Stream<String> commands = pushers.stream()
+                .map(key -> "  harbinger keys put " + key.name() + " --push " + key.push()
+                        + (key.queriesPerSecond() > 0 ? " --queries-per-s " + key.queriesPerSecond() : ""));
+        String why =
+                "Keys that can push are never restored, since the old cluster would take their pushes too. Give each source a new one:";
+        return pushers.isEmpty()
                 ? List.of()
-                : List.of(
-                        "These keys do not work here, since they may have been revoked after the backup: "
-                                + String.join(", ", names) + ".",
-                        "Bring back those that are still good with: harbinger keys restore FILE NAME... (or --all)");
+                : Stream.concat(Stream.of(why), commands).toList();
     }
 
     Result takeAll() {
@@ -56,15 +83,17 @@ record KeyRestore(Operator operator, List<BackupFile.Key> saved) {
             throw new IllegalArgumentException(
                     "the backup has no key " + String.join(", ", unknown) + "; none was restored");
         }
-        Result result = new Result(new ArrayList<>(), new ArrayList<>());
+        Result result = new Result(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         for (BackupFile.Key key : saved) {
-            if (names.contains(key.name())) {
-                boolean taken = operator.call("POST", "/v1/restores/current/keys", withOtherNames(key))
-                                .join()
-                                .path("saved")
-                                .asInt()
-                        == 1;
-                (taken ? result.restored : result.leftOut).add(key.name());
+            if (!names.contains(key.name())) {
+                continue;
+            }
+            if (key.mayPush()) {
+                result.pushers.add(key);
+            } else {
+                JsonNode reply = operator.call("POST", "/v1/restores/current/keys", withOtherNames(key))
+                        .join();
+                (reply.path("saved").asInt() == 1 ? result.restored : result.leftOut).add(key.name());
             }
         }
         return result;

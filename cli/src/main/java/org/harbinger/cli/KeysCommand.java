@@ -25,7 +25,7 @@ final class KeysCommand implements Runnable {
 
     @Override
     public void run() {
-        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s", "push")
+        Table.of(cluster.call("GET", "/v1/keys", null).path("keys"), "name", "queries_per_s", "push", "off")
                 .print();
     }
 
@@ -86,7 +86,7 @@ final class KeysCommand implements Runnable {
 
     @Command(
             description =
-                    "Brings back keys from another cluster's backup, with their old secrets. Name none that was revoked or replaced after the backup.",
+                    "Brings back apps' keys from another cluster's backup, with their old secrets. Name none that was revoked or replaced after the backup.",
             footer = "  harbinger keys restore monday.jsonl.gz cycle-app lora-bridge")
     void restore(
             @Parameters(index = "0", paramLabel = "FILE", description = "A file that `backup` wrote.") Path file,
@@ -104,12 +104,36 @@ final class KeysCommand implements Runnable {
                         ? "Restored no key."
                         : "Restored the keys: " + String.join(", ", result.restored()) + ".");
         if (!result.leftOut().isEmpty()) {
-            String which = "the keys that were revoked or replaced here: " + String.join(", ", result.leftOut());
-            if (!all) {
-                throw new IllegalArgumentException("left out " + which);
-            }
-            System.out.println("Left out " + which + ".");
+            System.out.println(
+                    "Left out the keys that were revoked or replaced: " + String.join(", ", result.leftOut()) + ".");
         }
+        KeyRestore.wayToNew(result.pushers()).forEach(System.out::println);
+        if (!all && !(result.leftOut().isEmpty() && result.pushers().isEmpty())) {
+            throw new IllegalArgumentException("not every key that you named was restored");
+        }
+    }
+
+    @Command(
+            description =
+                    "Turns keys on again after a forced recovery of the metadata, which may have lost a revocation."
+                            + " First revoke or renew again any that you had ended.",
+            footer = {"  harbinger keys confirm cycle-app lora-bridge", "  harbinger keys confirm --all"})
+    void confirm(
+            @Parameters(arity = "0..*", paramLabel = "NAME") @Nullable List<String> names,
+            // Saves naming each key; there is no gain to measure. Off, since it turns on any whose revocation was
+            // lost. Turn it on once those are revoked again. See journal/ended-secrets.md.
+            @Option(names = "--all", description = "Every key that is off is still good.") boolean all) {
+        BadUsage.unless(all == (names == null), "NAME", "or --all is needed, and not both");
+        List<String> confirmed = cluster.call(
+                        "POST", "/v1/key-confirmations", names == null ? Map.of("all", true) : Map.of("names", names))
+                .path("confirmed")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+        System.out.println(
+                confirmed.isEmpty()
+                        ? "Those keys are on already."
+                        : "Turned on the keys: " + String.join(", ", confirmed) + ".");
     }
 
     private static String pathOf(String name) {

@@ -57,8 +57,9 @@ final class RestoreCommand implements Runnable {
     // journal/bugs/second-cluster.md.
     @Option(
             names = "--old-cluster-stopped",
-            description = "The cluster that was backed up has stopped for good, so this one may read its sensors."
-                    + " Without it, another cluster's gateways are added paused.")
+            description =
+                    "The cluster that was backed up has stopped for good, so this one may read its sensors."
+                            + " It resumes the gateways that answer, and names the rest. Without it, another cluster's gateways are paused.")
     boolean oldClusterStopped;
 
     @Override
@@ -88,6 +89,11 @@ final class RestoreCommand implements Runnable {
         boolean begun = false;
         // Another restore's batches may leave a server no room for any step of this one.
         try (Pipeline steps = new Pipeline()) {
+            RestoredAccess access = new RestoredAccess(operator, headOf(file));
+            steps.run(() -> {
+                access.requireAllowed(Wholeness.basisOf(operator));
+                return access;
+            });
             boolean resumed = steps.run(() -> mark(operator, "PUT", ofFile));
             begun = true;
             List<Kind> kinds = steps.run(() -> operator.kinds().join());
@@ -119,12 +125,23 @@ final class RestoreCommand implements Runnable {
             Pipeline steps) {
         RestoreBasis basis = steps.run(() -> Wholeness.basisOf(operator));
         CatalogRestore catalog = steps.run(() -> new CatalogRestore(operator, survey.head, basis));
+        // A cluster without an id may be restoring its own backup.
+        boolean replacesAnother = oldClusterStopped
+                && !basis.cluster().equals(survey.head.origin().cluster());
+        steps.run(() -> new RestoredAccess(operator, survey.head).endSecrets(replacesAnother))
+                .forEach(System.out::println);
         steps.run(() -> catalog.run(survey.gateways, oldClusterStopped)).forEach(System.out::println);
         Map<String, Object> highest = new TreeMap<>(Map.of("highest_seq", survey.highestSeq()));
-        boolean saferRules = steps.run(() -> hasSaferRules(operator));
+        // Until an upgrade is finalized, some servers may refuse the newer fields.
+        int version =
+                steps.run(() -> operator.status().join().path("cluster_version").asInt());
+        boolean saferRules = version >= ClusterVersion.SAFER_RULES.number();
         if (!catalog.isOwn() && saferRules) {
             highest.put("highest_version", survey.highestVersion());
             highest.put("takes_over", oldClusterStopped);
+        }
+        if (replacesAnother && version >= ClusterVersion.RELEASE_0_5.number()) {
+            highest.put("follows", survey.head.origin().generationOrFirst());
         }
         steps.run(() -> operator.call("POST", "/v1/restores", highest).join());
         if (oldClusterStopped) {
@@ -168,9 +185,12 @@ final class RestoreCommand implements Runnable {
         } while (!cursor.isEmpty());
     }
 
-    /** Until an upgrade from 0.3.0 is finalized, some servers may refuse the newer fields. */
-    private static boolean hasSaferRules(Operator operator) {
-        return operator.status().join().path("cluster_version").asInt() >= ClusterVersion.SAFER_RULES.number();
+    private static BackupFile.Head headOf(Path file) {
+        try {
+            return BackupFile.headOf(file);
+        } catch (IOException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
     }
 
     /** Says whether a restore was under way before: of that backup, if one is named. */

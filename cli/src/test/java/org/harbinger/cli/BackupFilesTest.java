@@ -68,6 +68,7 @@ class BackupFilesTest {
                     .containsExactly("g");
 
             spare.operator.call("DELETE", "/v1/keys/app", null).join();
+            spare.startGateways("g");
             RestoreCommand.restore(spare.operator, file, true);
 
             assertThat(KeyRestore.of(spare.operator, file).takeAll().leftOut()).containsExactly("app");
@@ -83,6 +84,7 @@ class BackupFilesTest {
                 OneServer spare = withASensor("spare", "test", "t1")) {
             BackupCommand.save(old.operator, file);
             RestoreCommand.restore(spare.operator, file);
+            spare.startGateways("g");
 
             try (Meddler proxy = new Meddler(
                     spare, request -> request.equals("POST /v1/restores") ? Fate.UNAUTHORIZED : Fate.PASSED)) {
@@ -259,7 +261,7 @@ class BackupFilesTest {
             server.operator.changeSettings(usual.settings()).join();
             server.operator.putKind(Kind.BIKE_DOCK).join();
 
-            RestoreBasis released = new RestoreBasis("", 0, true, List.of());
+            RestoreBasis released = new RestoreBasis("", 0, true, List.of(), null, null);
             new CatalogRestore(server.operator, head, released).run(Set.of("g"), true);
 
             assertThat(BackupCommand.catalogOf(server.operator)).isEqualTo(usual);

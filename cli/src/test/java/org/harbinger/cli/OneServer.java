@@ -4,7 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import org.harbinger.api.Gateway;
 import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Operator;
 import org.harbinger.index.Founding;
@@ -27,6 +30,8 @@ import org.harbinger.server.StandInToken;
 final class OneServer implements AutoCloseable {
     private final RealHost host;
     private final ApiServer api;
+    private final Path folder;
+    private final List<IdleGateway> gateways = new ArrayList<>();
     final HarbingerClient client;
     final Operator operator;
     final String url;
@@ -39,6 +44,7 @@ final class OneServer implements AutoCloseable {
 
     /** Opens the data of a cluster whose operator has {@code knownToken}, or creates one if that is null. */
     OneServer(Path folder, String knownToken) throws IOException {
+        this.folder = folder;
         if (!Files.exists(folder.resolve("ca.pem"))) {
             ClusterFolder.create(folder);
         }
@@ -58,8 +64,20 @@ final class OneServer implements AutoCloseable {
         return api.listen(HostPort.parse("127.0.0.1:0"), Https.load(chain, key, Instant.now()));
     }
 
+    /** Starts gateways with this cluster's credentials, at the addresses that it has for them. They stop with it. */
+    void startGateways(String... ids) throws IOException {
+        for (Gateway known : operator.gateways().join()) {
+            if (List.of(ids).contains(known.id())) {
+                gateways.add(new IdleGateway(folder, known.id(), known.address()));
+            }
+        }
+    }
+
     @Override
     public void close() throws IOException {
+        for (IdleGateway gateway : gateways) {
+            gateway.close();
+        }
         client.close();
         api.close();
         host.close();

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.harbinger.api.Area;
@@ -88,12 +87,11 @@ class RestoreMishapsTest {
     @Test
     void aTakeOverResumesOnlyWhatARestorePausedAndTheOperatorDidNot() throws IOException {
         Path larger = folder.resolve("larger.jsonl.gz");
-        String address = Ports.freeAddress();
-        old.operator
-                .putGateways(Stream.of("paused-before", "paused-since", "moved", "ran-here")
-                        .map(id -> new Gateway(id, address, 5, false))
-                        .toList())
-                .join();
+        for (String id : List.of("paused-before", "paused-since", "moved", "ran-here")) {
+            old.operator
+                    .putGateways(List.of(new Gateway(id, Ports.freeAddress(), 5, false)))
+                    .join();
+        }
         BackupCommand.save(old.operator, larger);
         try (OneServer heir = new OneServer(folder.resolve("heir"))) {
             heir.operator
@@ -110,6 +108,7 @@ class RestoreMishapsTest {
                     .call("PUT", "/v1/gateways/moved", Map.of("address", Ports.freeAddress(), "reads_per_s", 9))
                     .join();
 
+            heir.startGateways("g", "paused-before", "paused-since", "moved", "ran-here");
             RestoreCommand.restore(heir.operator, larger, true);
 
             assertThat(heir.operator.gateways().join())
@@ -126,6 +125,7 @@ class RestoreMishapsTest {
         BackupCommand.save(old.operator, earlier);
         try (OneServer heir = new OneServer(folder.resolve("heir"))) {
             RestoreCommand.restore(heir.operator, earlier, true);
+            heir.startGateways("g");
             assertThat(heir.operator.gateways().join())
                     .extracting(Gateway::paused)
                     .containsExactly(true);

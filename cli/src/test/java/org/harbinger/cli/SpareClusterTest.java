@@ -43,6 +43,7 @@ class SpareClusterTest {
                     .extracting(Gateway::paused)
                     .containsExactly(true);
 
+            spare.startGateways("g");
             RestoreCommand.restore(spare.operator, file, true);
             assertThat(spare.operator.gateways().join())
                     .extracting(Gateway::paused)

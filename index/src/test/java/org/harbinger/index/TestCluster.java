@@ -352,6 +352,12 @@ public final class TestCluster {
                         new Relay(id, 1_000, radio, host.clock(), host.loops().getFirst(), host.newRandom()));
     }
 
+    /** A gateway that has read sensors for one cluster serves another only after this. */
+    public void restartGateway(String id) {
+        gateway(id).crash();
+        startGateway(id);
+    }
+
     public Radio plainRadio(Host host) {
         return new Radio() {
             @Override

@@ -14,8 +14,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.harbinger.api.ClusterGeneration;
-import org.harbinger.api.GenerationFence;
 import org.harbinger.api.SuspendWatch;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
@@ -30,8 +28,6 @@ import org.harbinger.runtime.Peer;
 import org.harbinger.runtime.Receiver;
 import org.harbinger.runtime.Role;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One boot of one gateway: the rules of gateway.proto, between a network and a {@link Radio}. Pass it to {@code
@@ -46,7 +42,6 @@ public final class Relay implements Receiver {
     /** A probe whose deadline is further off than this is ignored, so that none is remembered for long. */
     public static final long LONGEST_DEADLINE_MILLIS = 120_000;
 
-    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     private static final int MOST_TIMEOUT_MILLIS = 1_000;
     private static final int LONGEST_QUEUE_MILLIS = 1_000;
     private static final int MOST_REMEMBERED = 100_000;
@@ -69,7 +64,7 @@ public final class Relay implements Receiver {
     private final Airtime airtime;
     private final Semaphore requestRoom = new Semaphore(MOST_WAITING_REQUESTS);
 
-    private final GenerationFence generations = new GenerationFence();
+    private final ServedCluster served;
     private final Set<Key> remembered = new HashSet<>();
     private final PriorityQueue<Job> byDeadline = new PriorityQueue<>(Comparator.comparingLong(Job::deadlineMillis));
     private final ArrayDeque<Job> queue = new ArrayDeque<>();
@@ -85,7 +80,6 @@ public final class Relay implements Receiver {
     private long deafUntilMillis;
     private long offered;
     private long reportsHeard;
-    private long superseded;
     private boolean waitingForAirtime;
 
     private record Key(String sensor, long seq) {}
@@ -137,6 +131,7 @@ public final class Relay implements Receiver {
             throw new IllegalArgumentException("a gateway's reads a second must be above 0 and at most 1,000,000");
         }
         this.gateway = gateway;
+        this.served = new ServedCluster(gateway);
         this.radio = radio;
         this.clock = clock;
         this.suspends = new SuspendWatch(clock::monotonicNanos, clock::wallMillis);
@@ -234,10 +229,7 @@ public final class Relay implements Receiver {
     }
 
     private void answer(Peer from, Request request) {
-        if (!generations.admits(new ClusterGeneration(request.getCluster(), request.getGeneration()))) {
-            if (Long.bitCount(++superseded) == 1) {
-                LOG.warn("Ignored a server's request, {} so far: {}", superseded, GenerationFence.SUPERSEDED);
-            }
+        if (!served.admits(request)) {
             return;
         }
         Asker asker = new Asker(from, request);

@@ -78,6 +78,15 @@ class RelayTest {
             relay.receive(new Recorder(Role.SERVER, reports), request(gateway, probes));
         }
 
+        boolean answers(long cluster, String gateway, List<Probe> probes) {
+            reports.clear();
+            Request.Builder request =
+                    Request.newBuilder().setCluster(cluster).setGateway(gateway).addAllProbes(probes);
+            relay.receive(new Recorder(Role.SERVER, reports), request.build().toByteArray());
+            runMillis(500);
+            return !reports.isEmpty();
+        }
+
         void runMillis(long millis) {
             simulation.runFor(Duration.ofMillis(millis));
         }
@@ -118,6 +127,21 @@ class RelayTest {
                 .addAllProbes(probes)
                 .build()
                 .toByteArray();
+    }
+
+    @Test
+    void servesOnlyTheFirstClusterThatSendsItAProbe() {
+        Bench bench = new Bench();
+        assertThat(bench.answers(1, "g1", List.of())).isTrue();
+        assertThat(bench.answers(1, "meant for another", List.of(bench.probe(1, 9_000))))
+                .isTrue();
+        assertThat(bench.answers(2, "g1", List.of(bench.probe(2, 9_000)))).isTrue();
+
+        assertThat(bench.answers(1, "g1", List.of())).isFalse();
+        assertThat(bench.answers(1, "g1", List.of(bench.probe(3, 9_000)))).isFalse();
+        assertThat(bench.answers(0, "g1", List.of(bench.probe(4, 9_000)))).isFalse();
+        assertThat(bench.answers(2, "g1", List.of(bench.probe(5, 9_000)))).isTrue();
+        assertThat(bench.sentSeqs).containsExactly(2L, 5L);
     }
 
     @Test

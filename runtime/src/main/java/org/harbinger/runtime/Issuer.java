@@ -21,6 +21,9 @@ public final class Issuer {
     private static final String AUTHORITY_FILE = "authority.pem";
     private static final String ISSUED_FILE = "issued.pem";
 
+    /** How the id of credentials begins from 0.5.0 on. No earlier id has a dot. */
+    private static final String MARKED_ID = "harbinger-0.5-";
+
     /** A certificate that was issued, and whether {@code ca.pem} accepts it. */
     public record Issued(Identity identity, BigInteger serial, boolean accepted, boolean byNewestAuthority) {}
 
@@ -30,13 +33,18 @@ public final class Issuer {
         this.folder = folder;
     }
 
+    /** Whether credentials with this {@linkplain Credentials#clusterId id} were made by 0.5.0 or later, so that no earlier release had them. */
+    public static boolean isMarked(String credentialsId) {
+        return credentialsId.startsWith(MARKED_ID);
+    }
+
     /** Starts a new cluster's folder, with one certificate for each role that any process may use. Replaces nothing. */
     public void create() throws IOException {
         if (Credentials.existIn(folder)) {
             throw new IOException(folder + " already holds a cluster's credentials");
         }
         PrivateFiles.createFolder(folder);
-        Authority authority = Authority.create("harbinger-" + UUID.randomUUID());
+        Authority authority = Authority.create(MARKED_ID + UUID.randomUUID());
         save(authority);
         for (Role role : Role.values()) {
             issue(authority, new Identity(role, null), folder);

@@ -137,6 +137,11 @@ public final class RealHost implements Host, Network, Closeable {
         return new RealHost(threads, credentials, FileDisk.open(dataFolder, credentials.clusterId()));
     }
 
+    /** See {@link Credentials#clusterId}. */
+    public String credentialsId() {
+        return credentials.clusterId();
+    }
+
     /** Starts a host that stores nothing, such as a gateway's. */
     public static RealHost startWithoutDisk(int threads, Credentials credentials) {
         return new RealHost(threads, credentials, null);

@@ -25,6 +25,7 @@ import org.harbinger.server.routes.ClusterRoutes;
 import org.harbinger.server.routes.OverviewRoute;
 import org.harbinger.server.routes.QualityRoute;
 import org.harbinger.server.routes.ReadingsRoute;
+import org.harbinger.server.routes.RestoreRoutes;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.server.routes.SensorRoutes;
 import org.harbinger.server.routes.ShapeBodies;
@@ -81,6 +82,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new CatalogRoutes(node).routes());
         routes.addAll(new AccessRoutes(node, standIn).routes());
         routes.addAll(new ClusterRoutes(node, stopNotice).routes());
+        routes.addAll(new RestoreRoutes(node, host.credentialsId()).routes());
         routes.add(new OverviewRoute(node).route());
         routes.add(QualityRoute.of(node));
         routes.add(UsageRoute.of(node));

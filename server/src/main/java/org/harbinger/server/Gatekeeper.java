@@ -103,7 +103,7 @@ final class Gatekeeper implements HttpFront.Guard {
 
     @Override
     public AsciiString generation() {
-        ClusterGeneration generation = node.topology().generation();
+        ClusterGeneration generation = node.topology().statedGeneration();
         Encoded encoded = lastStated;
         if (encoded == null || !encoded.generation.equals(generation)) {
             encoded = new Encoded(generation, AsciiString.of(generation.toString()));
@@ -213,6 +213,12 @@ final class Gatekeeper implements HttpFront.Guard {
                     API_KEY,
                     "that key is unknown, or has been revoked",
                     !node.revocations().mayRevive(hash));
+        }
+        // Not a 401, which clients take as final: a source must keep its readings until its key is on again.
+        if (metadata.isUnconfirmed(hash)) {
+            throw new Refusal(
+                    Refusal.Code.UNAVAILABLE,
+                    "that key is off after a forced recovery, until the operator confirms it with: harbinger keys confirm");
         }
         return key;
     }

@@ -470,7 +470,16 @@ class ApiTest {
         refusal(409, "DELETE", "/v1/servers/s1", "");
         refusal(409, "POST", "/v1/restores/current/gateways", "{'id':'g','address':'10.0.0.7:7500','reads_per_s':1}");
         ok("POST", "/v1/restores/current/keys", "{'name':'restored','queries_per_s':1,'secret_hash':'h'}");
+        assertThat(refusal(404, "POST", "/v1/key-confirmations", "{'names':['restored','mistyped']}"))
+                .isEqualTo("names");
+        assertThat(refusal(400, "POST", "/v1/key-confirmations", "{}")).isEqualTo("names");
+        ok("POST", "/v1/key-confirmations", "{'all':true}");
         ok("DELETE", "/v1/keys/restored", "");
+        refusal(409, "PUT", "/v1/keys/again", "{'queries_per_s':1,'secret_hash':'h'}");
+        ok("POST", "/v1/restores/current/ended-secrets", "{'hashes':['i']}");
+        refusal(409, "PUT", "/v1/keys/again", "{'queries_per_s':1,'secret_hash':'i'}");
+        assertThat(refusal(400, "POST", "/v1/restores", "{'highest_seq':5,'takes_over':true,'follows':'0.1'}"))
+                .isEqualTo("follows");
         refusal(400, "POST", "/v1/restores", "{'highest_seq':4503599627370496}");
         ok("POST", "/v1/restores", "{'highest_seq':5}");
         ok("GET", "/v1/restores/basis", "");

@@ -6,14 +6,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.EndedSecrets;
 import org.harbinger.index.metadata.Settings;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +53,9 @@ public interface Admin {
      *
      * @param mayRun whether no other cluster can be reading their sensors. Those that ran in the backup are then added running,
      *     or resumed if only a restore paused them. Otherwise they are all paused.
+     * @return the ids of those that were here already, and are paused only because they do not answer this cluster
      */
-    CompletableFuture<Void> restoreGateways(List<Gateway> saved, boolean mayRun);
+    CompletableFuture<List<String>> restoreGateways(List<Gateway> saved, boolean mayRun);
 
     /** Removes a gateway that no sensor uses, and says whether there was one. */
     CompletableFuture<Boolean> deleteGateway(String id);
@@ -59,7 +63,7 @@ public interface Admin {
     /** Applies {@code change}, perhaps more than once, to the current settings, and gives the result. */
     CompletableFuture<Settings> changeSettings(UnaryOperator<Settings> change);
 
-    /** Adds a key, or replaces the one with its name. */
+    /** Adds a key, or replaces the one with its name. No write takes a secret that {@linkplain EndedSecrets has ended}. */
     CompletableFuture<Void> putKey(ApiKey key);
 
     /**
@@ -71,10 +75,20 @@ public interface Admin {
 
     /**
      * Adds a backup's key, unless its name is in use, or that or its secret was revoked. Says whether the cluster then has it.
+     * A key that can push is refused, since the old cluster would take its pushes too.
      *
      * @param otherNames those that its secret has in the backup. A revocation of any counts too.
      */
     CompletableFuture<Boolean> restoreKey(ApiKey key, List<String> otherNames);
+
+    /**
+     * Takes on secrets that have ended in the cluster of a backup, and gives the names of the keys that this revokes. It is refused if
+     * the operator's token is among them.
+     */
+    CompletableFuture<List<String>> endSecrets(Set<String> hashes);
+
+    /** Turns on the {@link UnconfirmedKeys} that have these names, or all if that is null. Gives the names of those that were off. */
+    CompletableFuture<List<String>> confirmKeys(@Nullable Set<String> names);
 
     /** Revokes a key's secret, under every name that it has, and says whether there was one. */
     CompletableFuture<Boolean> deleteKey(String name);
@@ -132,6 +146,12 @@ public interface Admin {
      * @param takesOver whether this cluster takes another's place. Versions then leap even if they have for this backup before.
      */
     CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion, boolean takesOver);
+
+    /**
+     * The same for a cluster that takes the place of the one that stated {@code old}. From then on it states a later generation under
+     * that id, so that a client which has heard from this cluster refuses the old one.
+     */
+    CompletableFuture<Void> beginTakeOver(long highestSeq, long highestVersion, ClusterGeneration old);
 
     /** The same for a backup of this cluster. */
     default CompletableFuture<Void> beginRestore(long highestSeq) {

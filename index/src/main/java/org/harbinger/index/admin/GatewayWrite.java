@@ -59,8 +59,17 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         return write;
     }
 
-    /** As in {@link Admin#restoreGateways}. */
-    static GatewayWrite ofBackup(List<Gateway> saved, boolean mayRun, Topology seen) {
+    /** Those of a backup's gateways that are here already, and that would run once this cluster has taken over, if all answered. */
+    static List<Gateway> toRunAfterRestore(List<Gateway> saved, Topology seen) {
+        Set<String> held = heldIn(seen);
+        return saved.stream()
+                .flatMap(one -> Stream.ofNullable(seen.gateway(one.id()))
+                        .filter(here -> !here.paused() || (!one.paused() && held.contains(one.id()))))
+                .toList();
+    }
+
+    /** As in {@link Admin#restoreGateways}. The {@code silent} ones have not answered this cluster, so they may not run. */
+    static GatewayWrite ofBackup(List<Gateway> saved, boolean mayRun, Set<String> silent, Topology seen) {
         if (!seen.cluster().getRepairs().getPausesNewGateways()) {
             throw new Refusal(Refusal.Code.CONFLICT, "no restore is under way; start it again");
         }
@@ -72,6 +81,10 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
                 write.addUnlessOldClusterMayRun(one, seen);
             } else if (here == null) {
                 write.hold(one);
+            } else if (silent.contains(one.id())) {
+                if (!here.paused()) {
+                    write.hold(here);
+                }
             } else if (!one.paused() && mayRun && heldBefore.contains(one.id())) {
                 write.addUnlessOldClusterMayRun(withPaused(here, false), seen);
             } else if (!one.paused() && !mayRun && !here.paused()) {

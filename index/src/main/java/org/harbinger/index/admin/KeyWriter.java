@@ -9,12 +9,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.EndedSecrets;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataWriter;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.KeyEntry;
 import org.harbinger.index.metadata.wire.WriteStamp;
@@ -41,6 +44,7 @@ record KeyWriter(
                             old != null && MetadataWriter.isRetry(deadline.arrival(), MetadataWriter.key(name), seen)
                                     ? old
                                     : change.apply(Optional.ofNullable(old));
+                    EndedSecrets.requireRoomFor(key.secretHash(), seen);
                     saved.set(key);
                     boolean endsSecretOrRepeats =
                             old != null && (key.equals(old) || !key.secretHash().equals(old.secretHash()));
@@ -53,25 +57,25 @@ record KeyWriter(
 
     /** As in {@link Admin#restoreKey}. */
     CompletableFuture<Boolean> restore(ApiKey key, List<String> otherNames) {
+        Refusal.require(
+                !key.mayPush(),
+                "push",
+                "keys are not restored, since the old cluster would take them too; make a new one");
         return writer.edit(
                         deadline,
-                        seen -> seen.key(name) != null || wasRevoked(key, otherNames, seen)
+                        seen -> seen.key(name) != null
+                                        || EndedSecrets.in(seen).contains(key.secretHash())
+                                        || wasRevokedByName(key, otherNames, seen)
                                 ? new MetadataWriter.Edit(List.of(), List.of())
                                 : edit(seen, key))
                 .thenApply(now -> key.equals(now.key(name)));
     }
 
-    private static boolean wasRevoked(ApiKey key, List<String> otherNames, Topology seen) {
-        // A revocation of a name that had no key leaves only the record of its write. So does a new secret.
-        boolean byName = Stream.concat(Stream.of(key.name()), otherNames.stream())
+    /** The operator may revoke a backup's key here before it is restored, when this cluster has no hash to remember. */
+    private static boolean wasRevokedByName(ApiKey key, List<String> otherNames, Topology seen) {
+        return Stream.concat(Stream.of(key.name()), otherNames.stream())
                 .anyMatch(name -> !hasSecretOf(key, seen.key(name))
                         && !seen.lastWrite(MetadataWriter.key(name)).equals(WriteStamp.getDefaultInstance()));
-        return byName
-                || seen.since(0).getEntriesList().stream()
-                        .filter(entry -> entry.hasKey() && entry.getDeleted())
-                        .map(Entry::getKey)
-                        .anyMatch(old -> old.getName().equals(key.name())
-                                || old.getSecretHash().equals(key.secretHash()));
     }
 
     private static boolean hasSecretOf(ApiKey key, @Nullable ApiKey present) {
@@ -102,7 +106,7 @@ record KeyWriter(
                 .anyMatch(key -> !key.getPushGateway().isEmpty());
     }
 
-    /** The secrets are things too, so that a write which gives one another name cannot slip past its revocation. */
+    /** The secrets are things too: see {@link EndedSecrets}. */
     private MetadataWriter.Edit edit(Topology seen, @Nullable ApiKey next) {
         ApiKey old = seen.key(name);
         List<Entry> entries = new ArrayList<>();
@@ -113,10 +117,10 @@ record KeyWriter(
                     .forEach(key -> entries.add(Entries.deleted(Entries.of(key))));
         }
         if (next != null && !next.equals(old)) {
-            entries.add(Entries.of(next));
+            entries.add(UnconfirmedKeys.asItStands(next, seen));
         }
         Stream<String> secrets = Stream.concat(Stream.ofNullable(old), Stream.ofNullable(next))
-                .map(key -> "the secret with hash " + key.secretHash())
+                .map(key -> EndedSecrets.thing(key.secretHash()))
                 .distinct();
         return new MetadataWriter.Edit(
                 Stream.concat(Stream.of(MetadataWriter.key(name)), secrets).toList(), entries);

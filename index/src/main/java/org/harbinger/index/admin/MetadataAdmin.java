@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
@@ -23,6 +24,7 @@ import org.harbinger.index.directory.Directory;
 import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.ShardCalls;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.EndedSecrets;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
@@ -78,7 +80,7 @@ public final class MetadataAdmin implements Admin {
         this.notices = new ShardNotices(announcer, shards);
         this.removals = new Removals(host, replicas, surveys, shards, directory);
         this.kinds = new KindWriter(metadata, writer, removals, notices);
-        this.gatewayWriter = new GatewayWriter(metadata, writer, rpc.versions(), restores, notices);
+        this.gatewayWriter = new GatewayWriter(host, metadata, writer, rpc.versions(), restores, notices);
         this.retirement = new ServerRetirement(metadata, writer, surveys);
         removals.sweepFromNowOn();
     }
@@ -127,8 +129,8 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
-    public CompletableFuture<Void> restoreGateways(List<Gateway> saved, boolean mayRun) {
-        return Futures.discard(gatewayWriter.write(seen -> GatewayWrite.ofBackup(saved, mayRun, seen)));
+    public CompletableFuture<List<String>> restoreGateways(List<Gateway> saved, boolean mayRun) {
+        return gatewayWriter.restore(saved, mayRun);
     }
 
     @Override
@@ -174,7 +176,17 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<Boolean> restoreKey(ApiKey key, List<String> otherNames) {
-        return metadata.serve(deadline -> keyWriter(key.name(), deadline).restore(allowed(key), otherNames));
+        return metadata.serve(deadline -> keyWriter(key.name(), deadline).restore(key, otherNames));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> endSecrets(Set<String> hashes) {
+        return metadata.serve(deadline -> new KeyBatches(writer, deadline).end(hashes, this::endPushes));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> confirmKeys(@Nullable Set<String> names) {
+        return metadata.serve(deadline -> new KeyBatches(writer, deadline).confirm(names));
     }
 
     private KeyWriter keyWriter(String name, RetryDeadline deadline) {
@@ -209,11 +221,7 @@ public final class MetadataAdmin implements Admin {
     /** The fence stops a write to a sensor that was judged by the old token, and has yet to commit. Pushes and models are judged as they are logged. */
     @Override
     public CompletableFuture<Void> setOperatorTokenHash(String hash) {
-        return metadata.serve(deadline -> writer.edit(
-                        deadline,
-                        MetadataWriter.TOKEN,
-                        topology -> List.of(
-                                Entries.of(topology.cluster().toBuilder().setOperatorTokenHash(hash))))
+        return metadata.serve(deadline -> writer.edit(deadline, seen -> replacingToken(hash, seen))
                 // A server that has not heard of it would give way to a recovery with the old token.
                 .thenCompose(saved ->
                         new Announcer(host, metadata, watch).announce(saved).thenApply(_ -> saved))
@@ -228,6 +236,15 @@ public final class MetadataAdmin implements Admin {
                                             + Futures.cause(failure).getMessage());
                         })
                         .thenCompose(_ -> announcer.announce(saved))));
+    }
+
+    private static MetadataWriter.Edit replacingToken(String hash, Topology seen) {
+        String old = seen.operatorTokenHash();
+        return new MetadataWriter.Edit(
+                hash.equals(old)
+                        ? List.of(MetadataWriter.TOKEN)
+                        : List.of(MetadataWriter.TOKEN, EndedSecrets.thing(old), EndedSecrets.thing(hash)),
+                List.of(Entries.of(seen.cluster().toBuilder().setOperatorTokenHash(hash))));
     }
 
     @Override
@@ -282,6 +299,11 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<Void> beginRestore(long highestSeq, long highestVersion, boolean takesOver) {
         return Futures.attempt(() -> restores.distrustAll(highestSeq, highestVersion, takesOver));
+    }
+
+    @Override
+    public CompletableFuture<Void> beginTakeOver(long highestSeq, long highestVersion, ClusterGeneration old) {
+        return Futures.attempt(() -> restores.takeOver(highestSeq, highestVersion, old));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
@@ -88,6 +89,17 @@ record Restores(
                 "highest_version",
                 "must be from 0 to 2^52");
         return metadata.serve(deadline -> distrustAll(highestSeq, highestVersion, takesOver, List.of(THING), deadline));
+    }
+
+    /** The stated generation follows the epoch that versions leap to, so that is taken past the old cluster's too. */
+    CompletableFuture<Void> takeOver(long highestSeq, long highestVersion, ClusterGeneration old) {
+        versions.require(ClusterVersion.RELEASE_0_5);
+        long oldEpoch = Topology.epochOf(old);
+        RequestArrival arrival = deadline().arrival(); // The second step begins on another thread.
+        return distrustAll(highestSeq, Math.max(highestVersion, Recoveries.versionFloor(oldEpoch)), true)
+                .thenCompose(_ -> arrival.during(() ->
+                        metadata.serve(deadline -> edit(deadline, cluster -> cluster.setFollowedId(old.cluster())))))
+                .thenCompose(announcer::announce);
     }
 
     /** For a write that resumes a gateway. It is no step of a restore, so it neither overtakes one nor gives way to one. */

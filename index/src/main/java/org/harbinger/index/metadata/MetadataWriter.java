@@ -17,7 +17,7 @@ import org.harbinger.index.metadata.wire.WriteStamp;
 
 /**
  * Makes the operator's writes to the metadata. Each commits only while its token is in force, and leaves its
- * {@link WriteOrder} on the things that it is for, whether or not it changes them. Thread-safe.
+ * {@link WriteOrder} on the things that it is for, whether or not it changes them. None brings back {@link EndedSecrets}. Thread-safe.
  */
 public record MetadataWriter(MetadataCache metadata, Tickets tickets) {
     /** The thing whose write replaces the operator's token. */
@@ -86,6 +86,7 @@ public record MetadataWriter(MetadataCache metadata, Tickets tickets) {
             arrival.requireToken(seen.operatorTokenHash());
         }
         edit.things.forEach(thing -> requireItsTurn(thing, admission, arrival));
+        EndedSecrets.requireNoneIn(edit.entries, seen);
         return edit;
     }
 

@@ -81,6 +81,7 @@ public final class Revocations {
                 && (!before.operatorTokenHash().equals(after.operatorTokenHash())
                         || !OperatorTokens.replacedByRecovery(after)
                                 .containsAll(OperatorTokens.replacedByRecovery(before))
+                        || before.cluster().getKeysOffEpoch() != after.cluster().getKeysOffEpoch()
                         || (servesAnonymous(before) && !servesAnonymous(after))
                         || MetadataFile.isLeap(before.version(), after.version())
                         || after.since(before.version()).getEntriesList().stream()

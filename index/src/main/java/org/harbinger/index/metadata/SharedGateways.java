@@ -15,9 +15,11 @@ import org.harbinger.index.metadata.wire.Entry;
 public final class SharedGateways {
     private SharedGateways() {}
 
-    public static boolean resumesAny(List<Gateway> written, Topology seen) {
+    public static List<Gateway> resumedAmong(List<Gateway> written, Topology seen) {
         Set<String> shared = Set.copyOf(seen.cluster().getRepairs().getSharedGatewaysList());
-        return written.stream().anyMatch(gateway -> !gateway.paused() && shared.contains(gateway.id()));
+        return written.stream()
+                .filter(gateway -> !gateway.paused() && shared.contains(gateway.id()))
+                .toList();
     }
 
     public static boolean includes(String gateway, Topology seen) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -52,6 +53,9 @@ public final class Topology {
     private final Map<String, Kind> kinds;
     private final Map<String, ApiKey> keys;
     private final Map<String, ApiKey> keysByHash;
+    /** The hashes of the {@link UnconfirmedKeys}. */
+    private final Set<String> unconfirmed;
+
     private final SortedMap<Long, GroupEntry> groups;
     private final Map<String, List<ShardRange>> shards;
     private final List<GroupEntry> directoryGroups;
@@ -59,6 +63,7 @@ public final class Topology {
     private final boolean hasGrown;
 
     private final ClusterGeneration generation;
+    private final ClusterGeneration statedGeneration;
 
     private Topology() {
         version = 0;
@@ -70,11 +75,13 @@ public final class Topology {
         kinds = Map.of();
         keys = Map.of();
         keysByHash = Map.of();
+        unconfirmed = Set.of();
         groups = Collections.emptySortedMap();
         shards = Map.of();
         directoryGroups = List.of();
         hasGrown = false;
         generation = new ClusterGeneration(0, 0);
+        statedGeneration = generation;
     }
 
     /** Applies {@code delta} to {@code old}, and shares with it each index that did not change. Groups change all the time, so theirs are patched. */
@@ -100,6 +107,9 @@ public final class Topology {
         keysByHash = touches(delta, ValueCase.KEY)
                 ? index(ValueCase.KEY, entry -> Entries.key(entry.getKey()), ApiKey::secretHash)
                 : old.keysByHash;
+        unconfirmed = touches(delta, ValueCase.KEY) || cluster.getKeysOffEpoch() != old.cluster.getKeysOffEpoch()
+                ? UnconfirmedKeys.hashesAmong(entries.values(), cluster)
+                : old.unconfirmed;
         Map<Long, Entry> changedGroups = new HashMap<>();
         delta.getEntriesList().stream()
                 .filter(Entry::hasGroup)
@@ -117,6 +127,11 @@ public final class Topology {
                 || servers.size() > 1
                 || delta.getEntriesList().stream().anyMatch(entry -> entry.hasServer() && entry.getDeleted());
         generation = new ClusterGeneration(clusterId(), 2 * epoch() + (hasGrown ? 1 : 0));
+        statedGeneration = cluster.getFollowedId() == 0
+                ? generation
+                : new ClusterGeneration(
+                        cluster.getFollowedId(),
+                        2 * Math.max(epoch(), cluster.getRepairs().getRestoredEpoch()) + generation.number() % 2);
     }
 
     /** Rises with every change; 0 until this server has joined a cluster. */
@@ -163,11 +178,24 @@ public final class Topology {
     }
 
     /**
-     * What clients and gateways are told. It rises at the two events that a folder from before them cannot find out about by
+     * What gateways are told. It rises at the two events that a folder from before them cannot find out about by
      * asking the servers that it knows: a forced recovery, and the arrival of a second server.
      */
     public ClusterGeneration generation() {
         return generation;
+    }
+
+    /**
+     * What clients are told. It is the {@link #generation}, until this cluster takes the place of another. It then has the id that the
+     * other stated, and a higher number.
+     */
+    public ClusterGeneration statedGeneration() {
+        return statedGeneration;
+    }
+
+    /** The epoch that a generation's number was made from. */
+    public static long epochOf(ClusterGeneration generation) {
+        return generation.number() / 2;
     }
 
     /** The epoch that last wrote a server off, or 0. What it stored in an earlier one belongs to a lost history. */
@@ -268,6 +296,11 @@ public final class Topology {
 
     public @Nullable ApiKey keyWithHash(String secretHash) {
         return keysByHash.get(secretHash);
+    }
+
+    /** Whether the keys with this secret are among the {@link UnconfirmedKeys}, and so must not be served. */
+    public boolean isUnconfirmed(String secretHash) {
+        return unconfirmed.contains(secretHash);
     }
 
     /** Every Raft group: the metadata's, the directory's and the shards', even those that are still being set up. */

@@ -39,6 +39,10 @@ public final class GatewayPort {
         listeners.remove(sender);
     }
 
+    void close() {
+        endpoint.close();
+    }
+
     void send(String address, Request request) {
         ClusterGeneration own = generation.get();
         Request stamped = request.toBuilder()

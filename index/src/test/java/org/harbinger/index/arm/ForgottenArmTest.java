@@ -31,6 +31,7 @@ class ForgottenArmTest {
             cluster.machine(server).disk().wipe();
         }
         List.of("s0", "s1", "s2").forEach(cluster::start);
+        cluster.restartGateway("north");
         cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
         cluster.settle();
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));

@@ -15,6 +15,7 @@ final class NewCluster {
         cluster.machine("s0").crash();
         cluster.machine("s0").disk().wipe();
         cluster.start("s0");
+        TestCluster.GATEWAYS.forEach(cluster::restartGateway);
         cluster.await(cluster.node("s0").createCluster(Founding.withDefaults("hash")));
         cluster.settle();
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));

@@ -83,6 +83,7 @@ class SecondClusterTest {
         askFor(1_200);
         cluster.demand(plain);
         cluster.running().forEach(server -> cluster.machine(server).crash());
+        cluster.restartGateway("north");
 
         cluster.await(spare.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
 
@@ -140,6 +141,7 @@ class SecondClusterTest {
         restoreOnTheSpare(false);
         cluster.await(spare.registry().delete("d"));
         cluster.running().forEach(server -> cluster.machine(server).crash());
+        cluster.restartGateway("north");
         cluster.await(spare.admin().putGateways(List.of(new Gateway("north", "north:1", 1_000, false))));
         cluster.runSeconds(4_000);
         int before = dock.contactMillis.size();

@@ -32,6 +32,7 @@ class SuccessiveClustersTest {
         Backup backup = backUp();
         TestCluster second = successorOf(first);
         List<String> ids = IntStream.range(0, 20).mapToObj(n -> "g" + n).toList();
+        ids.forEach(second::startGateway);
         second.await(second.admin().markRestore(true));
         second.await(second.admin()
                 .restoreGateways(

@@ -7,11 +7,14 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.EndedSecrets;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.Secrets;
 import org.harbinger.server.StandInToken;
 import org.harbinger.server.http.Request;
@@ -25,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class AccessRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(AccessRoutes.class);
 
+    /** So many take about as much memory as one row of a list. */
+    private static final int HASHES_IN_A_ROW = 4;
+
     /** {@code secret} is shown once, when it is made. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     private record KeyView(
@@ -32,7 +38,15 @@ public final class AccessRoutes {
             double queriesPerSecond,
             @Nullable String push,
             @Nullable String secretHash,
-            @Nullable String secret) {}
+            @Nullable String secret,
+            @Nullable Boolean off) {}
+
+    /** The hashes are for a backup. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    private record KeyList(
+            List<KeyView> keys,
+            @Nullable String tokenHash,
+            @Nullable Set<String> endedHashes) {}
 
     private final IndexNode node;
     private final Admin admin;
@@ -49,6 +63,7 @@ public final class AccessRoutes {
                 Route.of("GET /v1/keys", OPERATOR, this::list).taking("hashes"),
                 Route.of("PUT /v1/keys/{name}", OPERATOR, this::putKey),
                 Route.of("DELETE /v1/keys/{name}", OPERATOR, this::revokeKey),
+                Route.of("POST /v1/key-confirmations", OPERATOR, this::confirmKeys),
                 Route.of(
                         "GET /v1/operator-token/challenge",
                         ANYONE,
@@ -57,13 +72,27 @@ public final class AccessRoutes {
                 Route.of("PUT /v1/operator-token", OPERATOR, this::replaceToken));
     }
 
-    private Map<String, List<KeyView>> list(Request request) {
+    private KeyList list(Request request) {
         boolean withHashes = request.parameters().flag("hashes");
         if (withHashes) {
             CommandVersion.require(request, node.clusterVersion()); // Every release's backup asks for them.
         }
-        request.holdRows(node.topology().keys().size());
-        return Map.of("keys", keys().map(key -> view(key, withHashes, null)).toList());
+        Topology now = admin.currentTopology().join();
+        Set<String> ended = withHashes ? EndedSecrets.in(now) : Set.of();
+        request.holdRows(now.keys().size() + ended.size() / HASHES_IN_A_ROW);
+        List<KeyView> keys =
+                now.keys().stream().map(key -> view(key, withHashes, null, now)).toList();
+        return withHashes ? new KeyList(keys, now.operatorTokenHash(), ended) : new KeyList(keys, null, null);
+    }
+
+    private Map<String, List<String>> confirmKeys(Request request) {
+        Fields fields = request.fields().allowOnly(List.of("names", "all"));
+        boolean all = fields.flag("all", false);
+        Refusal.require(all != fields.has("names"), "names", "or all is needed, and not both");
+        Set<String> names = all ? null : new TreeSet<>(fields.texts("names"));
+        List<String> confirmed = request.write(() -> admin.confirmKeys(names));
+        LOG.info("{} keys were confirmed", confirmed.size());
+        return Map.of("confirmed", confirmed);
     }
 
     /** Creates a key, or changes its quota. An existing key keeps its secret unless a new one is asked for. */
@@ -104,7 +133,7 @@ public final class AccessRoutes {
         }));
         node.revocations().awaitSaved().join();
         LOG.info("Key '{}' now allows {} queries a second", name, key.queriesPerSecond());
-        return view(key, false, key.secretHash().equals(freshHash) ? secret : null);
+        return view(key, false, key.secretHash().equals(freshHash) ? secret : null, node.topology());
     }
 
     private Removal revokeKey(Request request) {
@@ -125,16 +154,13 @@ public final class AccessRoutes {
         return Map.of("saved", 1);
     }
 
-    private Stream<ApiKey> keys() {
-        return admin.currentTopology().join().keys().stream();
-    }
-
-    private static KeyView view(ApiKey key, boolean withHash, @Nullable String secret) {
+    private static KeyView view(ApiKey key, boolean withHash, @Nullable String secret, Topology metadata) {
         return new KeyView(
                 key.name(),
                 key.queriesPerSecond(),
                 key.mayPush() ? key.pushGateway() : null,
                 withHash ? key.secretHash() : null,
-                secret);
+                secret,
+                metadata.isUnconfirmed(key.secretHash()) ? Boolean.TRUE : null);
     }
 }

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
@@ -41,7 +40,7 @@ public final class ClusterRoutes {
     }
 
     public List<Route> routes() {
-        List<Route> own = List.of(
+        return List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
                 Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
                 Route.of("GET /v1/status", Route.Access.RECOVERING_OPERATOR, _ -> status()),
@@ -55,8 +54,6 @@ public final class ClusterRoutes {
                 TicketRoute.of(node.registry()),
                 Route.of("POST /v1/splits", OPERATOR, this::split),
                 new RecoveryRoute(node).route());
-        return Stream.concat(own.stream(), new RestoreRoutes(node).routes().stream())
-                .toList();
     }
 
     private Status status() {

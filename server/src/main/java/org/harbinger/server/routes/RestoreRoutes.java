@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
@@ -20,6 +22,7 @@ import org.harbinger.index.IndexNode;
 import org.harbinger.index.admin.Admin;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.LocationEpoch;
@@ -34,18 +37,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a restore: say that it is under way, add the keys and gateways, prepare budgets and numbers, add the sensors, and end it. */
 public final class RestoreRoutes {
+    /** The hashes of ended secrets in one request. */
+    public static final int MOST_ENDED_AT_ONCE = 500;
+
     /** Two for each of the places that a shard keeps. */
     private static final int MOST_VIA_NUMBERS = 32;
 
     private final Admin admin;
     private final IndexNode node;
+    private final String credentialsId;
 
-    RestoreRoutes(IndexNode node) {
+    public RestoreRoutes(IndexNode node, String credentialsId) {
+        this.credentialsId = credentialsId;
         this.admin = node.admin();
         this.node = node;
     }
 
-    List<Route> routes() {
+    public List<Route> routes() {
         return List.of(
                 Route.of(
                         "POST /v1/backups",
@@ -63,6 +71,7 @@ public final class RestoreRoutes {
                         .taking("may_run")
                         .withBodyUpTo(CatalogRoutes.MAX_BODY_BYTES),
                 Route.of("POST /v1/restores/current/keys", OPERATOR, this::key),
+                Route.of("POST /v1/restores/current/ended-secrets", OPERATOR, this::endSecrets),
                 Route.of("POST /v1/restores", OPERATOR, this::prepare),
                 Route.of("POST /v1/restores/current/versions", OPERATOR, this::leapVersions)
                         .taking("cursor"),
@@ -106,12 +115,19 @@ public final class RestoreRoutes {
         return Map.of("saved", request.write(() -> admin.restoreKey(key, otherNames)) ? 1 : 0);
     }
 
-    private Map<String, Integer> gateways(Request request) {
+    private Map<String, List<String>> endSecrets(Request request) {
+        List<String> hashes = request.fields().allowOnly(List.of("hashes")).texts("hashes");
+        Refusal.require(hashes.size() <= MOST_ENDED_AT_ONCE, "hashes", "must be at most " + MOST_ENDED_AT_ONCE);
+        List<String> revoked = request.write(() -> admin.endSecrets(Set.copyOf(hashes)));
+        node.revocations().awaitSaved().join();
+        return Map.of("revoked", revoked);
+    }
+
+    private Map<String, Object> gateways(Request request) {
         List<Gateway> saved = JsonLines.parse(request.body(), fields -> Bodies.gateway(fields, null))
                 .all(mostGateways());
         boolean mayRun = request.parameters().flag("may_run");
-        request.write(() -> admin.restoreGateways(saved, mayRun));
-        return Map.of("saved", saved.size());
+        return Map.of("saved", saved.size(), "silent", request.write(() -> admin.restoreGateways(saved, mayRun)));
     }
 
     private Reply sensors(Request request) {
@@ -172,7 +188,7 @@ public final class RestoreRoutes {
         return Map.of("saved", 1);
     }
 
-    private static RestoreBasis basis(Topology metadata) {
+    private RestoreBasis basis(Topology metadata) {
         long id = metadata.cluster().getId();
         return new RestoreBasis(
                 id == 0 ? "" : Long.toHexString(id),
@@ -181,17 +197,37 @@ public final class RestoreRoutes {
                 metadata.kinds().stream()
                         .filter(kind -> kind.maxAgeSeconds() != null)
                         .map(Kind::name)
-                        .toList());
+                        .toList(),
+                credentialsId,
+                metadata.statedGeneration().toString());
     }
 
     private Map<String, Integer> prepare(Request request) {
         CommandVersion.require(request, node.clusterVersion());
-        Fields fields = request.fields().allowOnly(List.of("highest_seq", "highest_version", "takes_over"));
+        Fields fields = request.fields().allowOnly(List.of("highest_seq", "highest_version", "takes_over", "follows"));
         long highestSeq = fields.wholeNumber("highest_seq");
         long highestVersion = fields.has("highest_version") ? fields.wholeNumber("highest_version") : 0;
         boolean takesOver = fields.flag("takes_over", false);
-        request.write(() -> admin.beginRestore(highestSeq, highestVersion, takesOver));
+        if (fields.has("follows")) {
+            Refusal.require(takesOver, "follows", "needs takes_over");
+            ClusterGeneration old = generationOf("follows", fields.text("follows"));
+            request.write(() -> admin.beginTakeOver(highestSeq, highestVersion, old));
+        } else {
+            request.write(() -> admin.beginRestore(highestSeq, highestVersion, takesOver));
+        }
         return Map.of("saved", 1);
+    }
+
+    /** Throws a {@link Refusal} unless the text is a generation that a cluster can have stated. */
+    public static ClusterGeneration generationOf(String field, String text) {
+        ClusterGeneration stated = ClusterGeneration.parse(text);
+        if (stated == null
+                || stated.cluster() == 0
+                || stated.number() < 0
+                || Topology.epochOf(stated) >= Recoveries.epochOf(Recoveries.MAX_SEQ)) {
+            throw Refusal.invalid(field, "must be the generation that the backup has");
+        }
+        return stated;
     }
 
     private static BackedUp backedUp(Fields fields) {

@@ -123,7 +123,7 @@ final class SimTransport implements Transport {
         ServerClock clock = life.node().clock();
         long arrivedNanos = clock.monotonicNanos();
         Query query = queryOf(message);
-        ClusterGeneration generation = life.node().topology().generation();
+        ClusterGeneration generation = life.node().topology().statedGeneration();
         return Futures.attempt(() -> life.node().search(query, appOf(message), on))
                 .handle((answer, failure) ->
                         failure == null ? encode(query, answer, arrivedNanos, clock, generation) : refuse(failure));

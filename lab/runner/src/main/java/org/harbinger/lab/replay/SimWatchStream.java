@@ -32,7 +32,7 @@ final class SimWatchStream {
         CompletableFuture<Line.Response> connection = server.call(LONGER_THAN_ANY_RUN, (life, on) -> {
             headers = Map.of(
                     ClusterGeneration.HEADER,
-                    life.node().topology().generation().toString());
+                    life.node().topology().statedGeneration().toString());
             // Sending is a task of its own, so that a pause can fall between making an event and sending it.
             Cancellable watch = life.node().watch(query, app, on, event -> on.execute(() -> send(query, event)));
             CompletableFuture<Line.Response> hungUp = new CompletableFuture<>();

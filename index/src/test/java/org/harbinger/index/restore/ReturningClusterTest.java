@@ -1,0 +1,174 @@
+package org.harbinger.index.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.harbinger.api.ClusterGeneration;
+import org.harbinger.api.Gateway;
+import org.harbinger.api.GenerationFence;
+import org.harbinger.api.Refusal;
+import org.harbinger.api.Sensor;
+import org.harbinger.index.Founding;
+import org.harbinger.index.IndexNode;
+import org.harbinger.index.NodeConfig;
+import org.harbinger.index.TestCluster;
+import org.harbinger.index.TestCluster.Transmission;
+import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.runtime.Host;
+import org.harbinger.runtime.Loop;
+import org.harbinger.runtime.Role;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A lost cluster starts again after its backup was restored. Both have the same credentials here, so no certificate keeps them apart. */
+class ReturningClusterTest {
+    private static final Sensor DOCK = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
+    private static final Gateway NORTH = new Gateway("north", "north:1", 1_000, false);
+    private static final Gateway SOUTH = new Gateway("south", "south:1", 1_000, false);
+    private static final long HOUR_NANOS = 3_600_000_000_000L;
+
+    private final TestCluster old = new TestCluster(3, 1);
+    private final Host host = old.sim.addMachine("t0", Role.SERVER, 2).boot();
+    private final IndexNode next = IndexNode.start(host, new NodeConfig("t0", "t0:1", "", "", Map.of()));
+    private List<BackedUp> backup = List.of();
+    private ClusterGeneration stated = new ClusterGeneration(0, 0);
+
+    @BeforeEach
+    void loseTheOldCluster() {
+        old.await(old.registry().put(DOCK));
+        old.runSeconds(300);
+        old.demand(DOCK);
+        assertThat(contacts()).isNotEmpty();
+        backup = old.listAll().stream().map(BackedUp::of).toList();
+        stated = old.node().topology().statedGeneration();
+        old.machine("s0").crash();
+        old.await(next.createCluster(Founding.withDefaults("new hash")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepTheBudgetWhicheverClusterReachesTheGatewayFirst(boolean oldIsFirst) {
+        old.restartGateway("north");
+        assertThat(takeOver(stated)).isEmpty();
+        int before = contacts().size();
+        if (!oldIsFirst) {
+            old.runSeconds(300);
+            demandOfNext();
+            assertThat(contacts()).hasSizeGreaterThan(before);
+        }
+
+        old.start("s0");
+        old.runSeconds(10);
+        for (int second = 0; second < 3_600; second += 60) {
+            old.demand(DOCK);
+            demandOfNext();
+            old.runSeconds(60);
+        }
+
+        assertThat(contactsInTheWorstHour()).isBetween(20L, 30L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldResumeOnlyTheGatewaysThatHaveLeftTheOldCluster(boolean addedByHand) {
+        if (addedByHand) {
+            old.await(next.admin().putGateways(List.of(NORTH)));
+        }
+
+        assertThat(takeOver(stated)).containsExactly("north");
+
+        assertThat(next.topology().gateways())
+                .filteredOn(Gateway::paused)
+                .extracting(Gateway::id)
+                .containsExactly("north");
+        Refusal refusal = old.refusal(next.admin().putGateways(List.of(NORTH)));
+        assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT);
+        assertThat(refusal).hasMessageEndingWith("No answer came from: north");
+        assertThat(old.refusal(next.admin().putGateways(List.of(new Gateway("north", SOUTH.address(), 1_000, false)))))
+                .as("another gateway's answer")
+                .hasMessageEndingWith("No answer came from: north");
+    }
+
+    @Test
+    void shouldSpendNothingThatTheOldClusterSpentBeforeTheGatewayMoved() {
+        takeOver(stated);
+        old.start("s0");
+        old.runSeconds(600);
+        for (int second = 0; second < 1_800; second += 60) {
+            old.demand(DOCK);
+            old.runSeconds(60);
+        }
+
+        old.restartGateway("north");
+        old.machine("s0").crash();
+        old.await(next.admin().putGateways(List.of(NORTH)));
+        int before = contacts().size();
+        for (int second = 0; second < 1_800; second += 20) {
+            demandOfNext();
+            old.runSeconds(20);
+            if (second <= 220) {
+                assertThat(contacts()).hasSize(before);
+            }
+        }
+
+        // The manual allows reads at 260 s and 910 s, and then one every 130 s.
+        assertThat(contacts()).hasSizeGreaterThanOrEqualTo(before + 8);
+        assertThat(contactsInTheWorstHour()).isLessThanOrEqualTo(30);
+    }
+
+    /** The old cluster may have been recovered under a clock that was years ahead. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2 * 4_000_000_000L + 1})
+    void shouldStateALaterGenerationOfTheOldClusterToClientsAndItsOwnToGateways(long oldNumber) {
+        ClusterGeneration last = new ClusterGeneration(stated.cluster(), oldNumber);
+        ClusterGeneration own = next.topology().generation();
+        GenerationFence client = new GenerationFence();
+        assertThat(client.admits(last)).isTrue();
+
+        takeOver(last);
+
+        assertThat(client.admits(next.topology().statedGeneration())).isTrue();
+        assertThat(client.admits(last)).isFalse();
+        assertThat(next.topology().generation()).isEqualTo(own);
+    }
+
+    /** The steps of {@code harbinger restore --old-cluster-stopped}. Gives the gateways that it names as silent. */
+    private List<String> takeOver(ClusterGeneration last) {
+        old.await(next.admin().markRestore(true));
+        List<Gateway> lacking = List.of(NORTH, SOUTH).stream()
+                .filter(gateway -> next.topology().gateway(gateway.id()) == null)
+                .toList();
+        old.await(next.admin().restoreGateways(lacking, false));
+        old.await(next.admin().beginTakeOver(0, 1, last));
+        List<String> silent = old.await(next.admin().restoreGateways(List.of(NORTH, SOUTH), true));
+        old.await(next.admin().restoreSensors(backup));
+        assertThat(old.await(next.admin().endRestore(0))).isEmpty();
+        return silent;
+    }
+
+    private void demandOfNext() {
+        Loop loop = host.queryLoops().getFirst();
+        old.await(CompletableFuture.supplyAsync(
+                        () -> next.search(TestCluster.verifying(DOCK), ApiKey.ANONYMOUS, loop), loop)
+                .thenCompose(Function.identity()));
+    }
+
+    private List<Transmission> contacts() {
+        return old.transmissions.getOrDefault("d", List.of());
+    }
+
+    private long contactsInTheWorstHour() {
+        return contacts().stream()
+                .mapToLong(first -> contacts().stream()
+                        .filter(one -> one.nanos() >= first.nanos() && one.nanos() < first.nanos() + HOUR_NANOS)
+                        .count())
+                .max()
+                .orElse(0);
+    }
+}
