@@ -41,3 +41,5 @@ Noticing a copy by its inode misses snapshots, and stops a folder that was only 
 What remains is a founder with no seeds, no other server within reach, and a caller who never saw the others. That is the same in every respect as a real cluster of one, so it is a limit. Its expected failure stays.
 
 **Closed, but for a whole machine.** A founder now grows only with seeds on its command line, and notes the growth beside its credentials. Either makes its old copy wait. [Naming histories](../naming-histories.md) has the design, and the proof for what is left.
+
+**Closed for read-only credentials too.** A grown founder could still lose its seeds, and then only the mark stopped its old folder. It now refuses to run without them: see [Seeds for good](../seeds-for-good.md). Only the whole machine is left.

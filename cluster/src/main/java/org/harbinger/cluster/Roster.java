@@ -122,6 +122,9 @@ public interface Roster {
     /** Begins to set this folder aside, as if a recovery had written it off. */
     void setAside();
 
+    /** Gives a folder that holds no replica a new id, so that the cluster takes it for an empty one. */
+    CompletableFuture<Void> renewFolder(long randomId);
+
     /** Sets what else is to be forgotten when this folder is set aside, after its replicas. */
     void onSetAside(Supplier<CompletableFuture<Void>> forget);
 }

@@ -39,6 +39,10 @@ public record NodeConfig(
      * a server with no seed but itself must wait for the operator.
      */
     public boolean mayCreateAtStart() {
+        return namesAnotherServer();
+    }
+
+    boolean namesAnotherServer() {
         return seeds.keySet().stream().anyMatch(seed -> !seed.equals(name));
     }
 }

@@ -104,6 +104,12 @@ final class OwnName {
         }
     }
 
+    /** The higher tenure displaces the claim that others have heard from this process. */
+    synchronized void takeRenewedFolder() {
+        self = new Holder(self.server(), self.address(), identity.folder(), self.tenure() + 1);
+        identity.put(self);
+    }
+
     /** Another server says who holds this name. */
     synchronized void hear(Holder informer, Notice notice) {
         Holder named = ServerIdentity.holder(notice.getHolder());

@@ -244,7 +244,16 @@ public final class PeerAuthenticator implements Roster {
             peer.send(notice(sender.server(), answer.setAnswers(notice.getQuestion()))
                     .toByteArray());
         }
-        return holds && !isNotice && isOpen() && !pause.isUnsure();
+        return holds && !isNotice && isOpen() && !pause.isUnsure() && !refusesNewcomer(frame);
+    }
+
+    /** A newcomer may have taken the cluster's id during an earlier start with seeds. It must not enter itself in the metadata now. */
+    private boolean refusesNewcomer(Frame frame) {
+        if (frame.getKind() != Frame.Kind.REQUEST || takesNewcomers() || lacksMetadata()) {
+            return false;
+        }
+        seeds.heardWithoutCluster(frame.getFrom());
+        return true;
     }
 
     /** None until every server repeats a notice's question. */
@@ -414,6 +423,11 @@ public final class PeerAuthenticator implements Roster {
     @Override
     public void setAside() {
         epochs.setAsideFor(identity.epoch(), identity.history());
+    }
+
+    @Override
+    public CompletableFuture<Void> renewFolder(long randomId) {
+        return identity.renewFolder(randomId).thenRun(own::takeRenewedFolder);
     }
 
     @Override

@@ -44,7 +44,7 @@ public final class ServerIdentity {
 
     private final Host host;
     private final ClusterConfig config;
-    private final long folder;
+    private volatile long folder;
     private final Map<String, Holder> holders = new ConcurrentHashMap<>();
     private volatile @Nullable SortedMap<String, String> addresses;
     private volatile long cluster;
@@ -160,6 +160,13 @@ public final class ServerIdentity {
 
     public long folder() {
         return folder;
+    }
+
+    /** Completes once the new id is on the disk. */
+    public synchronized CompletableFuture<Void> renewFolder(long randomId) {
+        folder = randomId | 1;
+        change();
+        return saved;
     }
 
     /** The id of the cluster that this folder belongs to, or 0. */

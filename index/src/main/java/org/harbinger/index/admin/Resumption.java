@@ -2,11 +2,13 @@ package org.harbinger.index.admin;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.api.Refusal;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
 import org.harbinger.index.metadata.Surveys;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.runtime.Host;
 
 /**
@@ -19,6 +21,7 @@ record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Survey
 
     /** Gives lines for the operator. */
     CompletableFuture<List<String>> run(Diagnosis found) {
+        requireAnswersBesideLoneVoter(found);
         RetryDeadline deadline = new RetryDeadline(host, RetryDeadline.USUAL_NANOS);
         return Futures.each(
                         found.holders(found.leaderless().getFirst()),
@@ -30,6 +33,23 @@ record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Survey
                 .thenApply(allLead -> List.of(
                         "The metadata goes on. Nothing was forced, and nothing is lost.",
                         allLead ? "Every group has a leader." : "Some groups have no leader yet; see status."));
+    }
+
+    /** A folder with the only vote may be a copy from while the cluster grew, and the servers that it lists would know. */
+    private void requireAnswersBesideLoneVoter(Diagnosis found) {
+        Topology known = metadata.topology();
+        List<String> silent = known.serverNames().stream()
+                .filter(server -> !found.answers(server) && known.writtenOffAt(server) == 0)
+                .toList();
+        boolean hasOneVoter = watch.knowledge().votesAlone()
+                || known.membersOf(Topology.METADATA_GROUP).size() == 1;
+        if (hasOneVoter && !silent.isEmpty()) {
+            throw new Refusal(
+                    Refusal.Code.CONFLICT,
+                    "lost",
+                    "these servers may have later data, and do not answer; start each, or stop it and name it as lost: "
+                            + silent);
+        }
     }
 
     private CompletableFuture<Void> requireLeaders() {

@@ -258,6 +258,11 @@ public final class MetadataCache {
         return flush();
     }
 
+    /** Whether this process has had to {@link #forget} its copy. */
+    public boolean wasForgotten() {
+        return timesForgotten.get() > 0;
+    }
+
     /** Completes once the disk has this copy, which it otherwise gets within a second. */
     public CompletableFuture<Void> flush() {
         return Futures.discard(save());

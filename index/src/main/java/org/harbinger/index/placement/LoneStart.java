@@ -24,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * Guards a server whose folder makes it the only voter on the metadata, since that may be a copy from before others joined it.
  * Nothing in the folder can tell, and neither can a server that has no later data. So it goes by its command line: one that names no
  * other server leads unasked, and {@linkplain Roster.Outsiders#mayJoin lets no other join}. Any other waits until a server
- * shows it a later history, or the operator says that there is none. Thread-safe.
+ * shows it a later history, or the operator says that there is none. A server of a larger cluster
+ * {@linkplain org.harbinger.index.SeedsMissing cannot drop its seeds}. Thread-safe.
  */
 public final class LoneStart {
     private static final Logger LOG = LoggerFactory.getLogger(LoneStart.class);

@@ -45,7 +45,8 @@ class PreemptedCommitTest {
                 .orElseThrow();
         cluster.machine(leader).crash();
         PreemptibleHost host = new PreemptibleHost(cluster.machine(leader).boot());
-        IndexNode node = IndexNode.start(host, new NodeConfig(leader, leader + ":1", "", "", Map.of()));
+        IndexNode node =
+                IndexNode.start(host, new NodeConfig(leader, leader + ":1", "", "", Map.of(follower, follower + ":1")));
         cluster.runSeconds(40);
         assertThat(shardOf(cluster.await(node.admin().status())).leader()).isEqualTo(leader);
         cluster.search(follower, TestCluster.verifying(sensor));

@@ -1,6 +1,7 @@
 package org.harbinger.index.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.List;
@@ -8,7 +9,9 @@ import java.util.Random;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.SeedsMissing;
 import org.harbinger.index.TestCluster;
+import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -16,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A cluster grew from one server to three. The founder returns on a copy of its disk from when it was alone. */
 class FoundersOldDiskTest {
     private final TestCluster cluster = new TestCluster(3, 1);
+    private SimDisk.Image grown;
 
     @BeforeEach
     void putTheOldDiskBack() {
@@ -27,6 +31,7 @@ class FoundersOldDiskTest {
         cluster.settle();
         cluster.await(cluster.registry().put(TestCluster.sensor("late", new Random(1))));
         cluster.machine("s0").losePower();
+        grown = cluster.machine("s0").disk().copy();
         cluster.machine("s0").disk().restore(whenAlone);
         cluster.runSeconds(40);
     }
@@ -36,6 +41,34 @@ class FoundersOldDiskTest {
         cluster.marks.clear();
 
         assertNoWrongAnswerAfterItsStart(List.of());
+    }
+
+    /** So the command line that an old folder meets always has seeds. */
+    @Test
+    void shouldNotStartOnItsGrownFolderWithoutSeeds() {
+        cluster.machine("s0").disk().restore(grown);
+
+        for (List<String> seeds : List.of(List.<String>of(), List.of("s0"))) {
+            assertThatThrownBy(() -> cluster.start("s0", seeds))
+                    .isInstanceOf(SeedsMissing.class)
+                    .hasMessageEndingWith("--seed s1=s1:1,s2=s2:1");
+            cluster.machine("s0").crash();
+        }
+
+        cluster.start("s0");
+        cluster.settle();
+        assertThat(cluster.listAll()).hasSize(21);
+    }
+
+    @Test
+    void shouldEndWithoutSeedsOnAGrownFolderThatLacksTheCachedMetadata() throws IOException {
+        cluster.machine("s0").disk().restore(grown);
+        cluster.machine("s0").boot().disk().delete("map.cache");
+        cluster.machine("s0").crash();
+
+        cluster.start("s0", List.of());
+
+        assertThat(cluster.await(cluster.node("s0").seedsMissing())).hasMessageEndingWith("--seed s1=s1:1,s2=s2:1");
     }
 
     @Test

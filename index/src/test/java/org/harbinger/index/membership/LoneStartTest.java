@@ -56,6 +56,7 @@ class LoneStartTest {
 
         cluster.settle();
         cluster.assertHolds(sensors);
+        assertThat(cluster.node("s0").seedsMissing()).isNotDone();
     }
 
     @Test

@@ -71,14 +71,13 @@ class NameHolderTest {
     }
 
     @Test
-    void shouldKeepARemovedServerOutUntilItsFolderIsEmptied() {
+    void shouldKeepAServerThatWasRemovedUndrainedOutUntilItsFolderIsEmptied() {
         Site site = new Site(1, 4);
         Site.Box s0 = site.boxes.getFirst();
         Site.Box retired = site.boxes.getLast();
         Map<String, String> seeds = Site.seedsOf(site.boxes);
-        site.await(s0.node.admin().drain("s3", true));
-        site.runSeconds(30);
         retired.machine.crash();
+        site.runSeconds(90);
         site.await(s0.node.admin().removeServer("s3"));
 
         for (int start = 0; start < 2; start++) {

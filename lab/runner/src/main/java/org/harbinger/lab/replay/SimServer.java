@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -16,6 +17,7 @@ import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.NodeConfig;
+import org.harbinger.index.SeedsMissing;
 import org.harbinger.runtime.Cancellable;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Loop;
@@ -113,15 +115,32 @@ public final class SimServer implements Station {
             VersionRange speaks = release.apply(this);
             Host host = machine.boot();
             host.loops().getFirst().execute(() -> {
-                IndexNode node = IndexNode.start(
-                        host, config.get(), usual -> storage.apply(usual).speaking(speaks));
+                IndexNode node;
+                try {
+                    node = IndexNode.start(
+                            host, config.get(), usual -> storage.apply(usual).speaking(speaks));
+                } catch (SeedsMissing refusal) {
+                    atClient(() -> restartWith(refusal, null));
+                    return;
+                }
                 Life begun = new Life(host, node);
                 life = begun;
                 node.versions().mismatch().thenRun(() -> atClient(() -> exitAndRestart(begun)));
+                node.seedsMissing().thenAccept(refusal -> atClient(() -> restartWith(refusal, begun)));
                 if (founding != null && config.get().mayCreateAtStart()) {
                     var _ = node.createCluster(founding);
                 }
             });
+        }
+    }
+
+    /** The operator does as the refusal says. */
+    private void restartWith(SeedsMissing refusal, @Nullable Life ending) {
+        NodeConfig old = config.get();
+        setConfig(new NodeConfig(old.name(), old.address(), old.zone(), old.url(), refusal.suggested(), old.mark()));
+        if (machine.isUp() && Objects.equals(life, ending)) {
+            crash();
+            start();
         }
     }
 
