@@ -18,13 +18,13 @@ public final class SeedsMissing extends IllegalArgumentException {
 
     private final TreeMap<String, String> suggested;
 
-    private SeedsMissing(String self, TreeMap<String, String> suggested) {
+    private SeedsMissing(String self, Map<String, String> suggested) {
         super(self
                 + " belongs to a cluster of several servers, so it needs seeds. Add this to its command line for good: --seed "
                 + suggested.entrySet().stream()
                         .map(seed -> seed.getKey() + "=" + seed.getValue())
                         .collect(Collectors.joining(",")));
-        this.suggested = suggested;
+        this.suggested = new TreeMap<>(suggested);
     }
 
     /**
@@ -44,8 +44,8 @@ public final class SeedsMissing extends IllegalArgumentException {
                 .thenApply(_ -> new SeedsMissing(self, othersIn(metadata.topology(), self)));
     }
 
-    private static TreeMap<String, String> othersIn(Topology known, String self) {
-        TreeMap<String, String> others = new TreeMap<>();
+    private static Map<String, String> othersIn(Topology known, String self) {
+        Map<String, String> others = new TreeMap<>();
         known.servers().stream()
                 .filter(server -> !server.name().equals(self))
                 .limit(MOST_SUGGESTED)
