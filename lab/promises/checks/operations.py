@@ -80,7 +80,7 @@ def is_refused_after_pauses(history: History, write: Event) -> bool:
         and "this server stalled" in str(write.get("error"))
         and any(
             write["server"] in fault["servers"] and 0 <= write["t0"] - fault["t1"] <= 1000
-            for fault in history.of("fault", name="stutter")
+            for fault in history.of("fault", name="stutter") + history.of("fault", name="pause")
         )
     )
 

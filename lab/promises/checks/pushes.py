@@ -71,6 +71,20 @@ def last_loss(history: History, until: float) -> float:
     return max((e.get("t1", e["t0"]) for e in disasters if e["t0"] <= until), default=0)
 
 
+def is_being_saved(history: History, look: Event, row: Row, pushes: list[Push]) -> bool:
+    """A search leaves out a reading whose successor is still being saved, and then gives one of two reasons."""
+    if "reading" in row or row.get("reason") not in ("shard-unavailable", "not-waited"):
+        return False
+    return row["reason"] == "shard-unavailable" or any(may_be_under_way(history, push, look) for push in pushes)
+
+
+def may_be_under_way(history: History, push: Push, look: Event) -> bool:
+    """One that was not acknowledged, or that a gateway passes on, may reach its shard for a while yet."""
+    is_settled = push.event["via"] == "http" and is_acknowledged(push.event)
+    end = push.event["t1"] + (0 if is_settled and history.is_calm(look["t0"], look["t1"]) else RELAY_MS)
+    return push.event["t0"] < look["t1"] and look["t0"] < end
+
+
 def check_kept(history: History, verdict: Verdict, id: str, pushes: list[Push], shown: list[tuple[Event, Row]]) -> None:
     via = pushes[0].event["via"]
     saved = [push for push in pushes if is_acknowledged(push.event)]
@@ -82,8 +96,7 @@ def check_kept(history: History, verdict: Verdict, id: str, pushes: list[Push], 
             newest.append(push)
     for look, row in shown:
         due = look["t0"] if via == "http" else look["t0"] - RELAY_MS
-        # A search may leave out a reading that is still being saved, and then gives this reason.
-        told = look["complete"] and ("reading" in row or row.get("reason") != "shard-unavailable")
+        told = look["complete"] and not is_being_saved(history, look, row, pushes)
         stop = bisect.bisect_left(newest, due, key=lambda push: push.event["t1"])
         if told and stop and (via == "http" or history.is_calm(due, look["t0"])):
             push = newest[stop - 1]

@@ -134,7 +134,9 @@ def _run(cluster: Cluster, keys: list[str], switches: Switches) -> None:
     recorder = Recorder(cluster.folder, "fleet")
     api = Api(recorder, Http(cluster.servers, switches), cluster.token, keys)
     Devices(recorder).serve()
-    threading.Thread(target=lambda: asyncio.run(write_proxy.serve(recorder, cluster.servers)), daemon=True).start()
+    threading.Thread(
+        target=lambda: asyncio.run(write_proxy.serve(recorder, switches, cluster.servers)), daemon=True
+    ).start()
     sources, proxies = Sources(cluster, api), ",".join(map(write_proxy.url, cluster.servers))
     writer = cluster.spawn("java-writer", "", *java("JavaWriter"), cluster.folder, proxies)
     try:

@@ -15,6 +15,7 @@ from driver.api import Api, sensor_path
 from driver.fleet_traffic import rfc_3339
 from driver.jobs import Job, insist, together
 from driver.recorder import now
+from driver.switches import Switches
 from events import Json
 
 ROW: Json = {"kind": city.STORY_KIND, "lat": 51.5, "lon": -0.12, "reads_per_hour": 0}
@@ -196,8 +197,8 @@ STORIES: dict[str, Callable[[Story], object]] = {
 
 
 class Storytellers:
-    def __init__(self, api: Api, *_: object) -> None:
-        self.api = api
+    def __init__(self, api: Api, switches: Switches, *_: object) -> None:
+        self.api, self.switches = api, switches
 
     def rates(self) -> dict[Job, float]:
         return {functools.partial(self.tell, name): 0.05 if name == "bad shapes" else 0.3 for name in STORIES}
@@ -206,6 +207,13 @@ class Storytellers:
         together(*[lambda name=name: insist(lambda: self.tell(name), "the story " + name, 5) for name in STORIES])
 
     def tell(self, name: str) -> bool:
+        self.switches.count_writes(1)
+        try:
+            return not self.switches.hold_writes.is_set() and self._tell(name)
+        finally:
+            self.switches.count_writes(-1)
+
+    def _tell(self, name: str) -> bool:
         story, t0 = Story(self.api), now()
         try:
             self.api.save("story", name=name, outcome=STORIES[name](story), t0=t0, t1=now())

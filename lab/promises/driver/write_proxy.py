@@ -11,6 +11,7 @@ import re
 
 from driver.network import HTTP_PORT, address
 from driver.recorder import Recorder, now
+from driver.switches import Switches
 from events import Event
 
 FIRST_PORT = 20710  # On the hub's own loopback.
@@ -22,8 +23,8 @@ def url(server: int) -> str:
 
 
 class _Connection:
-    def __init__(self, recorder: Recorder, server: int) -> None:
-        self._save, self._server = recorder.save, server
+    def __init__(self, recorder: Recorder, switches: Switches, server: int) -> None:
+        self._save, self._switches, self._server = recorder.save, switches, server
         self._head = b""  # What the client has sent since the last reply.
         self._try: Event | None = None
 
@@ -34,6 +35,8 @@ class _Connection:
                 if not self._try and (name := re.search(rb'"(write-\d+)"', self._head)):
                     ticket = re.search(rb"(?i)harbinger-ticket: *(\S+)", self._head)
                     self._try = {"name": name[1].decode(), "ticket": ticket and ticket[1].decode(), "t0": now()}
+                while self._switches.hold_writes.is_set():
+                    await asyncio.sleep(0.1)
                 server.write(data)
 
     async def pass_replies(self, server: asyncio.StreamReader, client: asyncio.StreamWriter) -> None:
@@ -55,8 +58,10 @@ class _Connection:
             self._try = None
 
 
-async def _relay(recorder: Recorder, n: int, requests: asyncio.StreamReader, client: asyncio.StreamWriter) -> None:
-    connection = _Connection(recorder, n)
+async def _relay(
+    recorder: Recorder, switches: Switches, n: int, requests: asyncio.StreamReader, client: asyncio.StreamWriter
+) -> None:
+    connection = _Connection(recorder, switches, n)
     with contextlib.closing(client), contextlib.suppress(OSError):
         replies, server = await asyncio.open_connection(address(n), HTTP_PORT)
         with contextlib.closing(server):
@@ -68,8 +73,9 @@ async def _relay(recorder: Recorder, n: int, requests: asyncio.StreamReader, cli
                 task.cancel()
 
 
-async def serve(recorder: Recorder, servers: list[int]) -> None:
+async def serve(recorder: Recorder, switches: Switches, servers: list[int]) -> None:
     listeners = [
-        await asyncio.start_server(functools.partial(_relay, recorder, n), "127.0.0.1", FIRST_PORT + n) for n in servers
+        await asyncio.start_server(functools.partial(_relay, recorder, switches, n), "127.0.0.1", FIRST_PORT + n)
+        for n in servers
     ]
     await asyncio.gather(*(listener.serve_forever() for listener in listeners))

@@ -7,6 +7,7 @@ from lies import (
     devices,
     episodes,
     figures,
+    forcing,
     java_writes,
     layers,
     missing,
