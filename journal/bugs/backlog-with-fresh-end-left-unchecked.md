@@ -4,8 +4,8 @@
 
 **Cause.** It is a regression from [the fix for overtaken corrections](closure-overtaken-by-reopening.md). A late uplink has the network server's time as its `as_of`, and a timely one has its own time, which here is earlier. So the newest value seems overtaken, and is left in doubt.
 
-**Fix.** None yet, and none was tried. The bridge could give every uplink the network server's time. The fix that caused this stays, since without it an empty dock matches, and here no answer is wrong.
+**Fix.** Every uplink that is dated by its reception now has the network server's time as its `as_of`, late or not. That deletes the case that told the two apart. An uplink that was surely overtaken still claims no later time.
 
-**Cost.** None.
+**Cost.** If two timely uplinks of one device change places within 5 s, and their frame counts do not show it, the sensor is unchecked until the next. It used to keep the later one.
 
-**Test.** `lab/bugs/connectors/backlog_with_fresh_end_left_unchecked.py` is expected to fail.
+**Test.** `MessageReaderTest.aTimelyUplinkBehindABacklogHoldsAsOfALaterTimeThanThatBacklog`, and `lab/bugs/connectors/backlog_with_fresh_end_left_unchecked.py`.

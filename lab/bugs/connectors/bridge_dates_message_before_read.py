@@ -1,47 +1,62 @@
 #!/usr/bin/env python3
-"""An MQTT message with no time is lost if it closely follows a read or a move of its sensor, on a fast link.
+"""An MQTT message with no time is dated after it was published, if its link stalls between two pings.
 
-Promise: P127 (such a message counts if it is published while the bridge is connected), P108 and P109.
+Promise: P23 (`age_s` is never younger than the evidence) and P127.
 
-Steps: For each of 12 docks, verify 12 bikes with a search. Then, 0.1 s after the answer, publish a bare 0. For each of
-12 others, move it by 100 m, and 0.1 s after the 200 publish a bare 9. --control waits 2 s in place of 0.1.
+Steps: For each of 12 docks, stall the link from the broker, publish a bare 9, and free the link 0.5 s later. The stalls
+fall at different points between the pings. Then, for each of 12 others, verify 12 bikes with a search, and publish a
+bare 0 just after the answer. --control leaves out the stalls.
 
-Got: most of the first have no forecast until they are read again. Most of the others have no reading at all.
+Expected: no reading is dated after its message was acknowledged, and no emptied dock matches. Got: dates 0.5 s late.
 
-Cause: ArrivalTimes dates the message by the last answered ping, up to a second before it was published, and the
-cluster takes that bound for the exact time. ReadingOrder then disputes it, or drops it as from before the move.
+Cause: Pings took a message's arrival for its time while no ping was overdue.
 """
 
 import time
 
-from sources import CONTROL, OneServer, Publisher, await_ready, register, search, start_bridge, start_broker, verdict
+from sources import (
+    CONTROL,
+    RELAY_PORT,
+    OneServer,
+    Publisher,
+    Relay,
+    await_ready,
+    register,
+    search,
+    start_bridge,
+    start_broker,
+    unix,
+    verdict,
+    within,
+)
 
-READ, MOVED = [f"r{n}" for n in range(12)], [f"m{n}" for n in range(12)]
-PAUSE = 2 if CONTROL else 0.1
+READ, STALLED = [f"r{n}" for n in range(12)], [f"s{n}" for n in range(12)]
 
 with OneServer() as rig:
-    register(rig, MOVED)
+    register(rig, STALLED)
     rig.start_gateway(dict.fromkeys(READ, 12))
     start_broker(rig)
-    start_bridge(rig, "--format", "json", "--topic", "docks/{id}")
+    link = Relay()
+    start_bridge(rig, "--format", "json", "--topic", "docks/{id}", port=RELAY_PORT)
     await_ready(rig, "bridge")
-    publisher, after_read = Publisher(), 0
+    publisher, late, matching = Publisher(), 0, 0
+    for id in STALLED:
+        if not CONTROL:
+            link.flowing.clear()
+        publisher.publish([(f"docks/{id}", 9)])
+        published = time.time()
+        time.sleep(0.5)
+        link.flowing.set()
+        reading = within(20, lambda: rig.must("GET", f"/v1/sensors/{id}").get("reading"))
+        late += unix(reading["taken_at"]) > published + 0.01
+        time.sleep(0.8)
     for n, id in enumerate(READ):
         rig.must("PUT", f"/v1/sensors/{id}", {"kind": "bike-dock", "gateway": "g", "lat": 52, "lon": n / 10})
-        near = f"kind=bike-dock&gte=5&confidence=1&wait_ms=4000&lat=52&lon={n / 10}&radius=50m"
-        assert search(rig, near)[id]["label"] == "verified-match"
-        time.sleep(PAUSE)
+        near = f"kind=bike-dock&gte=5&lat=52&lon={n / 10}&radius=50m"
+        assert search(rig, near + "&confidence=1&wait_ms=4000")[id]["label"] == "verified-match"
+        time.sleep(0.1)
         rig.values[id] = 0
         publisher.publish([(f"docks/{id}", 0)])
-        time.sleep(1.2)  # A later read would mend it, at the cost of a contact.
-        after_read += rig.must("GET", f"/v1/sensors/{id}/estimate")["expected"] is None
-    for n, id in enumerate(MOVED):
-        rig.must("PUT", f"/v1/sensors/{id}", {"kind": "bike-dock", "gateway": "b", "lat": 51.001, "lon": n / 1000})
-        time.sleep(PAUSE)
-        publisher.publish([(f"docks/{id}", 9)])
-    time.sleep(17)
-    shown = {id: (rig.must("GET", f"/v1/sensors/{id}").get("reading") or {}).get("value") for id in MOVED}
-    after_move = sum(shown[id] != 9 for id in MOVED)
-    verdict(
-        after_read or after_move, f"lost: {after_read} of 12 messages after a read, {after_move} of 12 after a move"
-    )
+        time.sleep(1.2)
+        matching += search(rig, near + "&wait_ms=0")[id]["label"].endswith("-match")
+    verdict(late or matching, f"{late} of 12 messages are dated late, and {matching} of 12 emptied docks match")

@@ -17,7 +17,6 @@ import org.harbinger.gateway.WatchedFile;
 import org.harbinger.gateway.gbfs.FeedFollower;
 import org.harbinger.gateway.gbfs.StationRegistrar;
 import org.harbinger.gateway.mqtt.Broker;
-import org.harbinger.gateway.mqtt.MessageFormat;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MqttBridge;
 import org.harbinger.gateway.push.ClusterDates;
@@ -133,7 +132,7 @@ final class GatewayCommand implements Callable<Integer> {
                                             "mqtt",
                                             mqtt.format + " " + mqtt.topics + " " + replies.valuePath + " "
                                                     + reading.idPrefix + " " + devices)),
-                    mqtt.format == MessageFormat.JSON && replies.timePath.isEmpty());
+                    mqtt.undated(!replies.timePath.isEmpty()));
             announce(broker, uploader);
             bridge.run();
         }

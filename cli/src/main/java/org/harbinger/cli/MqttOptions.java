@@ -4,12 +4,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.Broker;
 import org.harbinger.gateway.mqtt.MessageFormat;
 import org.harbinger.gateway.mqtt.MessageReader;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
+import org.harbinger.gateway.mqtt.MqttBridge.Undated;
 import org.harbinger.gateway.mqtt.TopicPattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
@@ -47,6 +49,21 @@ final class MqttOptions {
             description = "Where a message names its device, if not in the usual place.")
     @Nullable
     String idPath;
+
+    @Option(
+            names = "--lorawan-port",
+            paramLabel = "N",
+            split = ",",
+            showDefaultValue = Visibility.NEVER,
+            description =
+                    "A port whose uplinks have measurements; repeat it for more. By default, any of an application's.")
+    List<Integer> ports = new ArrayList<>();
+
+    @Option(
+            names = "--trust-retained",
+            description =
+                    "No other broker forwards to this one, so a retained message with no time is new when it is published.")
+    boolean trustsRetained;
 
     @Option(
             names = "--mqtt-user",
@@ -91,11 +108,23 @@ final class MqttOptions {
     MessageReader reader(Function<String, List<Quantity>> quantitiesOfDevice) {
         String path = Objects.toString(idPath, format.usualIdPath());
         BadUsage.unless(path.startsWith("/"), "--id-path", "must be a JSON Pointer, such as /deviceInfo/deviceName");
+        BadUsage.unless(
+                ports.isEmpty() || format != MessageFormat.JSON, "--lorawan-port", "needs --format chirpstack or tts");
+        BadUsage.unless(
+                ports.stream().allMatch(port -> port >= 1 && port <= 255), "--lorawan-port", "must be from 1 to 255");
         return new MessageReader(
                 format,
                 (topics.isEmpty() ? List.of(format.usualTopic()) : topics)
                         .stream().map(TopicPattern::new).toList(),
                 JsonPointer.compile(path),
+                Set.copyOf(ports),
                 quantitiesOfDevice);
+    }
+
+    Undated undated(boolean hasTimePath) {
+        if (format != MessageFormat.JSON || hasTimePath) {
+            return Undated.NONE;
+        }
+        return trustsRetained ? Undated.EVEN_IF_RETAINED : Undated.UNLESS_RETAINED;
     }
 }

@@ -1,13 +1,17 @@
 package org.harbinger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.harbinger.api.PushedReading;
+import org.harbinger.gateway.mqtt.MqttBridge.Undated;
 import org.harbinger.gateway.push.Uploader;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.BulkReport;
@@ -15,12 +19,16 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 @Tag("fast")
 class MqttUndatedTest {
     private final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
     private final BlockingQueue<PushedReading> pushed = new LinkedBlockingQueue<>();
+    private final Set<String> doubted = new HashSet<>();
 
     @Test
     void aMessageWithNoTimeCountsOnlyIfItWasJustPublished(@TempDir Path folder) throws Exception {
@@ -36,10 +44,70 @@ class MqttUndatedTest {
                 assertThat(warnings.take()).startsWith("The message on docks/2 is retained and has no time");
                 broker.publish("docks/3", List.of("{damaged", "{\"id\": \"live\", \"value\": 3}"));
 
-                assertThat(pushed.take().id()).isEqualTo("live");
+                assertThat(takeValue().id()).isEqualTo("live");
                 assertThat(warnings.take()).isEqualTo("The message on docks/3 is neither a number nor valid JSON");
+                while (!doubted.containsAll(List.of("queued", "retained"))) {
+                    PushedReading next = pushed.take();
+                    assertThat(next.isUnknown()).isTrue();
+                    doubted.add(next.id());
+                }
             }
         }
+    }
+
+    /** Another broker that forwards its retained messages publishes them just so. */
+    @ParameterizedTest
+    @CsvSource({"true, UNLESS_RETAINED, plain", "false, UNLESS_RETAINED, plain", "true, EVEN_IF_RETAINED, stored"})
+    void aMessageThatIsPublishedAsRetainedCountsOnlyIfItIsTrusted(
+            boolean version5, Undated undated, String first, @TempDir Path folder) throws Exception {
+        Uploader uploader = new Uploader(this::push, RealHost.CLOCK, warnings::add);
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true");
+                var _ = new RunningBridge(broker, version5, uploader, undated, "")) {
+            broker.publish("docks/1", List.of("{\"id\": \"stored\", \"value\": 1}"), "--retain");
+            broker.publish("docks/2", List.of("{\"id\": \"plain\", \"value\": 2}"));
+
+            assertThat(takeValue().id()).isEqualTo(first);
+            assertThat(first.equals("stored") || doubted.contains("stored")).isTrue();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBrokerThatReplacesClientIdsIsRefusedAndKeepsItsBacklog(boolean version5, @TempDir Path folder)
+            throws Exception {
+        Uploader stuck = new Uploader(_ -> new CompletableFuture<>(), RealHost.CLOCK, warnings::add);
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true\nuse_username_as_clientid true")) {
+            new RunningBridge(broker, version5, stuck, Undated.NONE, "search").close();
+            broker.publish("docks/1", List.of("{\"id\": \"kept\", \"value\": 1, \"time\": 1800000000}"), "-u", "dock");
+
+            assertThatThrownBy(() -> new RunningBridge(broker, version5, stuck, Undated.UNLESS_RETAINED, "search"))
+                    .hasMessageContainingAll("one client id", "--time-path");
+
+            Uploader uploader = new Uploader(this::push, RealHost.CLOCK, warnings::add);
+            try (var _ = new RunningBridge(broker, version5, uploader, Undated.NONE, "search")) {
+                assertThat(takeValue().id()).isEqualTo("kept");
+            }
+        }
+    }
+
+    @Test
+    void aSessionThatIsLeftUnderTheLiveIdIsNoReasonToRefuse(@TempDir Path folder) throws Exception {
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true")) {
+            broker.publish("other", List.of("1"), "-c", "-i", "bridge-live");
+
+            try (var _ = new RunningBridge(broker, true, new Uploader(this::push, RealHost.CLOCK))) {
+                broker.publish("docks/1", List.of("{\"id\": \"live\", \"value\": 3}"));
+                assertThat(takeValue().id()).isEqualTo("live");
+            }
+        }
+    }
+
+    private PushedReading takeValue() throws InterruptedException {
+        PushedReading next = pushed.take();
+        for (; next.isUnknown(); next = pushed.take()) {
+            doubted.add(next.id());
+        }
+        return next;
     }
 
     private CompletableFuture<BulkReport> push(List<PushedReading> readings) {

@@ -3,6 +3,7 @@ package org.harbinger.cli;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.harbinger.gateway.ReplyFormat;
@@ -22,16 +23,27 @@ final class RunningBridge implements AutoCloseable {
     private final ExecutorService thread = Executors.newSingleThreadExecutor();
 
     RunningBridge(Mosquitto broker, boolean version5, Uploader uploader) throws IOException, InterruptedException {
+        this(broker, version5, uploader, MqttBridge.Undated.UNLESS_RETAINED, "");
+    }
+
+    RunningBridge(Mosquitto broker, boolean version5, Uploader uploader, MqttBridge.Undated undated, String user)
+            throws IOException, InterruptedException {
         MessageReader reader = new MessageReader(
                 MessageFormat.JSON,
                 List.of(new TopicPattern("docks/#")),
                 JsonPointer.compile("/id"),
+                Set.of(),
                 id -> List.of(new MessageReader.Quantity(id, ReplyFormat.UNDECLARED)));
         bridge = new MqttBridge(reader, uploader, RealHost.CLOCK);
-        bridge.connect(
-                new Broker(URI.create("mqtt://127.0.0.1:" + broker.port), "", "", TlsFiles.NONE, version5),
-                "bridge",
-                true);
+        try {
+            bridge.connect(
+                    new Broker(URI.create("mqtt://127.0.0.1:" + broker.port), user, "", TlsFiles.NONE, version5),
+                    "bridge",
+                    undated);
+        } catch (IOException refused) {
+            close();
+            throw refused;
+        }
         thread.submit(() -> {
             bridge.run();
             return null;

@@ -110,6 +110,11 @@ public final class Payload {
         return inService ? value : Double.NaN;
     }
 
+    /** False for a message about something else, such as the battery. Any other makes the last value old, even if it cannot be used. */
+    public boolean speaksOfValue() {
+        return !valueMember().isMissingNode() || Objects.equals(inService(), false);
+    }
+
     public boolean isBoolean() {
         return valueMember().isBoolean() && format.valueMap().isEmpty();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -59,7 +60,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
             }
             case Packets.PUBREL ->
                 channel.writeAndFlush(Packets.acknowledgement(Packets.PUBCOMP, body.readUnsignedShort()));
-            case Packets.PINGRESP -> pings.answered(clock.wallMillis());
+            case Packets.PINGRESP -> pings.answered();
             case Packets.DISCONNECT ->
                 throw new IOException("reason code " + (body.isReadable() ? body.readUnsignedByte() : 0));
             default -> throw new IOException("it does not speak MQTT");
@@ -71,7 +72,13 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
             end(channel, Disconnection.refused(code));
             return;
         }
+        if (subscription.wasOnlyAsking(sessionPresent)) {
+            ended = true;
+            channel.writeAndFlush(Packets.bare(Packets.DISCONNECT)).addListener(ChannelFutureListener.CLOSE);
+            return;
+        }
         accepted = true;
+        receiver.began(pings.earliestMillis());
         Future<?> ticks = channel.eventLoop()
                 .scheduleWithFixedDelay(() -> tick(channel), 0, Pings.PERIOD_MILLIS, TimeUnit.MILLISECONDS);
         channel.closeFuture().addListener(_ -> ticks.cancel(false));
@@ -96,7 +103,7 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
                 topic,
                 packet.cut() ? null : ByteBufUtil.getBytes(body),
                 (packet.header() & 1) != 0,
-                pings.earliestMillis(clock.wallMillis()),
+                pings.earliestMillis(),
                 qos == 0
                         ? null
                         : () -> {
@@ -131,7 +138,8 @@ final class Connection extends SimpleChannelInboundHandler<Packet> {
     private void end(Channel channel, Disconnection why) {
         if (!ended) {
             ended = true;
-            subscription.disconnected(why);
+            receiver.ended();
+            subscription.disconnected(why, accepted);
             channel.close();
         }
     }

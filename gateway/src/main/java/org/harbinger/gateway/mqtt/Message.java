@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * A message from the broker.
  *
  * @param body null if it was too long to keep
- * @param retained whether the broker had stored it, for any length of time, before we subscribed
+ * @param retained whether a broker may have stored it, for any length of time
  * @param earliestMillis a wall-clock time at which the broker had not yet sent it
  * @param acknowledge lets the broker forget it; null at QoS 0, where it already has
  */

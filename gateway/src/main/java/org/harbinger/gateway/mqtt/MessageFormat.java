@@ -3,6 +3,7 @@ package org.harbinger.gateway.mqtt;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.gateway.ReplyFormat;
@@ -16,7 +17,13 @@ import tools.jackson.databind.node.ObjectNode;
 public enum MessageFormat {
     /** The JSON uplink events of ChirpStack 4. */
     CHIRPSTACK(
-            "application/+/device/+/event/up", "/deviceInfo/devEui", "/object", "/fPort", "/time", "/rxInfo/0/nsTime"),
+            "application/+/device/+/event/up",
+            "/deviceInfo/devEui",
+            "/object",
+            "/fPort",
+            "/data",
+            "/time",
+            "/rxInfo/0/nsTime"),
 
     /** The uplink messages of The Things Stack 3. */
     TTS(
@@ -24,25 +31,34 @@ public enum MessageFormat {
             "/end_device_ids/device_id",
             "/uplink_message/decoded_payload",
             "/uplink_message/f_port",
+            "/uplink_message/frm_payload",
             "/uplink_message/received_at",
             "/received_at"),
 
     /** The message is the payload. */
-    JSON("#", "/id", "", "", "/taken_at");
+    JSON("#", "/id", "", "", "", "/taken_at");
 
     private final String usualTopic;
     private final String usualIdPath;
     private final String payloadPath;
     private final String portPath;
+    private final String bytesPath;
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> timePaths;
 
-    MessageFormat(String usualTopic, String usualIdPath, String payloadPath, String portPath, String... timePaths) {
+    MessageFormat(
+            String usualTopic,
+            String usualIdPath,
+            String payloadPath,
+            String portPath,
+            String bytesPath,
+            String... timePaths) {
         this.usualTopic = usualTopic;
         this.usualIdPath = usualIdPath;
         this.payloadPath = payloadPath;
         this.portPath = portPath;
+        this.bytesPath = bytesPath;
         this.timePaths = List.of(timePaths);
     }
 
@@ -54,11 +70,37 @@ public enum MessageFormat {
         return usualIdPath;
     }
 
-    /** Whether it is the network's own business, such as a join, or a frame on port 0 that has only MAC commands. */
-    boolean isHousekeeping(JsonNode message) {
-        return this != JSON
-                && message.at(portPath).asInt(0) == 0
-                && !message.at(payloadPath).isObject();
+    /**
+     * Whether it is a frame that can hold a measurement. A network server runs the device's codec on the others too, and a codec that does
+     * not look at the port makes zeros of them.
+     *
+     * @param ports those that the operator has named, if any
+     * @throws Unusable if it cannot, and the operator may have expected it to
+     */
+    boolean mayHoldMeasurement(JsonNode message, Set<Integer> ports) throws Unusable {
+        if (this == JSON) {
+            return true;
+        }
+        // Joins and other events have no port, and port 0 has only MAC commands.
+        int port = message.at(portPath).asInt(0);
+        if (port == 0 || (!ports.isEmpty() && !ports.contains(port))) {
+            return false;
+        }
+        // LoRaWAN keeps the ports from 224 on, and its packages for multicast, firmware updates and clocks use 200 to
+        // 203.
+        if (ports.isEmpty() && (port >= 224 || (port >= 200 && port <= 203))) {
+            throw new Unusable("is skipped, since LoRaWAN itself uses port " + port
+                    + "; if it has measurements, give --lorawan-port");
+        }
+        // The Things Stack leaves out each member that is empty.
+        JsonNode bytes = message.at(bytesPath);
+        if (bytes.isMissingNode() ? this == TTS : bytes.asString("").isEmpty()) {
+            throw new Unusable("is skipped, since it has no bytes at " + bytesPath);
+        }
+        if (message.path("simulated").asBoolean(false)) {
+            throw new Unusable("is skipped, since it is simulated");
+        }
+        return true;
     }
 
     JsonNode payloadOf(JsonNode message) throws Unusable {

@@ -4,15 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.harbinger.api.Names;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Refusal;
 import org.harbinger.gateway.JsonValues;
 import org.harbinger.gateway.Payload;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.Unusable;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -27,14 +31,43 @@ public final class MessageReader {
     /**
      * What a message says of one sensor.
      *
-     * @param value NaN if it is out of service
-     * @param sentMillis empty if the message has no time
+     * @param value NaN if it is out of service, or unknown
+     * @param sentMillis empty if the message has no time that can be used
      * @param ageMillis how long before that the value was measured
      * @param asOfMillis a time at which it may have been the sensor's newest, or 0
      */
-    record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis, long asOfMillis) {
+    record Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis, long asOfMillis, Form form) {
+        enum Form {
+            PLAIN,
+            BOOLEAN,
+            /** The message cannot be used. */
+            UNKNOWN
+        }
+
         Sample(String sensor, double value, OptionalLong sentMillis, long ageMillis) {
-            this(sensor, value, sentMillis, ageMillis, 0);
+            this(sensor, value, sentMillis, ageMillis, 0, Form.PLAIN);
+        }
+
+        static Sample unknown(String sensor) {
+            return unknown(sensor, OptionalLong.empty());
+        }
+
+        static Sample unknown(String sensor, OptionalLong sentMillis) {
+            return new Sample(sensor, Double.NaN, sentMillis, 0, 0, Form.UNKNOWN);
+        }
+
+        Sample asOf(long millis) {
+            return new Sample(sensor, value, sentMillis, ageMillis, millis, form);
+        }
+
+        boolean isUnknown() {
+            return form == Form.UNKNOWN;
+        }
+
+        PushedReading takenAt(long millis) {
+            return isUnknown()
+                    ? PushedReading.unknown(sensor, millis)
+                    : new PushedReading(sensor, value, millis, form == Form.BOOLEAN);
         }
     }
 
@@ -42,22 +75,26 @@ public final class MessageReader {
     private final MessageFormat format;
     private final List<TopicPattern> topics;
     private final JsonPointer idPath;
+    private final Set<Integer> ports;
     private final Function<String, List<Quantity>> quantitiesOfDevice;
 
+    /** {@code ports} are the LoRaWAN ports that have measurements. If there are none, any of an application's may. */
     public MessageReader(
             MessageFormat format,
             List<TopicPattern> topics,
             JsonPointer idPath,
+            Set<Integer> ports,
             Function<String, List<Quantity>> quantitiesOfDevice) {
         this.format = format;
         this.topics = topics;
         this.idPath = idPath;
+        this.ports = ports;
         this.quantitiesOfDevice = quantitiesOfDevice;
     }
 
     /** A sample's {@code as_of}. One that a late uplink may have to put in doubt needs one too. */
     long asOfMillis(Sample sample, long takenMillis) {
-        return format == MessageFormat.CHIRPSTACK ? Math.max(sample.asOfMillis, takenMillis) : 0;
+        return format == MessageFormat.CHIRPSTACK && !sample.isUnknown() ? Math.max(sample.asOfMillis, takenMillis) : 0;
     }
 
     List<String> filters() {
@@ -77,59 +114,52 @@ public final class MessageReader {
                 throw new Unusable(
                         "matches no --topic; the broker keeps each subscription that was ever made under this --client-id");
             }
-            if (body == null || body.length > MOST_BYTES) {
-                throw new Unusable("has over " + MOST_BYTES + " bytes");
+            Optional<String> named = pattern.get().idIn(message.topic());
+            JsonNode root;
+            try {
+                root = Payload.parse(whole(body));
+            } catch (Unusable why) {
+                if (format != MessageFormat.JSON || named.isEmpty()) {
+                    throw why;
+                }
+                return eachSensor(named.get(), problems, (quantity, report) -> wordOf(quantity, body, report));
             }
-            JsonNode root = Payload.parse(body);
-            String device = pattern.get().idIn(message.topic()).orElseGet(() -> JsonValues.id(root.at(idPath)));
+            String device = named.orElseGet(() -> JsonValues.id(root.at(idPath)));
             if (device.isEmpty()) {
                 throw new Unusable(
                         "has no id at " + idPath + "; check --format, give --id-path, or put {id} in --topic");
             }
-            return format.isHousekeeping(root) ? List.of() : samplesOf(device, root, problems);
+            if (!format.mayHoldMeasurement(root, ports)) {
+                return List.of();
+            }
+            UplinkTimes.Uplink uplink = format.uplinkOf(root);
+            return eachSensor(device, problems, (quantity, report) -> sampleIn(root, uplink, quantity, report));
         } catch (Unusable why) {
             problems.accept(why.getMessage());
             return List.of();
         }
     }
 
-    private List<Sample> samplesOf(String device, JsonNode root, Consumer<String> problems) throws Unusable {
+    private static byte[] whole(byte @Nullable [] body) throws Unusable {
+        if (body == null || body.length > MOST_BYTES) {
+            throw new Unusable("has over " + MOST_BYTES + " bytes");
+        }
+        return body;
+    }
+
+    private List<Sample> eachSensor(
+            String device, Consumer<String> problems, BiFunction<Quantity, Consumer<Unusable>, Optional<Sample>> reader)
+            throws Unusable {
         List<Quantity> quantities = quantitiesOfDevice.apply(device);
         if (quantities.isEmpty()) {
             throw new Unusable("is from device " + device + ", which the device list lacks");
-        }
-        OptionalLong wrapperMillis = format.timeOf(root);
-        UplinkTimes.Uplink uplink = format.uplinkOf(root);
-        JsonNode payload = format.payloadOf(root);
-        if (format == MessageFormat.JSON && payload instanceof ObjectNode members) {
-            forgetWrapper(members, quantities);
         }
         List<Sample> samples = new ArrayList<>(quantities.size());
         for (Quantity quantity : quantities) {
             try {
                 Names.requireId("id", quantity.sensor);
-                OptionalLong sentMillis = uplink == null
-                        ? wrapperMillis
-                        : OptionalLong.of(uplinkTimes.dateMillis(quantity.sensor, uplink));
-                Sample sample = sampleOf(
-                        quantity.sensor,
-                        new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format)),
-                        sentMillis);
-                boolean isDatedByUplink = sample.sentMillis.equals(sentMillis) && sample.ageMillis == 0;
-                // A fault counts only if it is as of a later time than the value before it.
-                samples.add(
-                        uplink != null
-                                        && !uplinkTimes.isSurelyOvertaken(quantity.sensor, uplink)
-                                        && (Double.isNaN(sample.value) || (uplink.isLate() && isDatedByUplink))
-                                ? new Sample(
-                                        sample.sensor,
-                                        sample.value,
-                                        sample.sentMillis,
-                                        sample.ageMillis,
-                                        uplink.receivedMillis())
-                                : sample);
-            } catch (Unusable why) {
-                problems.accept(why.getMessage() + " (sensor " + quantity.sensor + ")");
+                reader.apply(quantity, why -> problems.accept(why.getMessage() + " (sensor " + quantity.sensor + ")"))
+                        .ifPresent(samples::add);
             } catch (Refusal why) {
                 problems.accept("names no sensor: its " + why.getMessage());
             }
@@ -137,14 +167,76 @@ public final class MessageReader {
         return samples;
     }
 
+    /** For a body that is no JSON. */
+    private static Optional<Sample> wordOf(Quantity quantity, byte @Nullable [] body, Consumer<Unusable> problems) {
+        try {
+            return Optional.of(
+                    sampleOf(quantity.sensor, Payload.of(whole(body), quantity.format), OptionalLong.empty()));
+        } catch (Unusable why) {
+            problems.accept(why);
+            return Optional.of(Sample.unknown(quantity.sensor));
+        }
+    }
+
+    /** Empty if the message says nothing of this sensor. */
+    private Optional<Sample> sampleIn(
+            JsonNode root, UplinkTimes.@Nullable Uplink uplink, Quantity quantity, Consumer<Unusable> problems) {
+        OptionalLong sentMillis = OptionalLong.empty();
+        Payload payload =
+                format == MessageFormat.JSON ? new Payload(withoutWrapper(root, quantity), quantity.format) : null;
+        try {
+            sentMillis = uplink == null
+                    ? format.timeOf(root)
+                    : OptionalLong.of(uplinkTimes.dateMillis(quantity.sensor, uplink));
+            if (payload == null) {
+                payload = new Payload(format.payloadFor(root, quantity.format), format.withinPayload(quantity.format));
+            }
+            Sample sample = sampleOf(quantity.sensor, payload, sentMillis);
+            boolean isDatedByUplink = sample.sentMillis.equals(sentMillis) && sample.ageMillis == 0;
+            // A fault counts only if it is as of a later time than the value before it.
+            return Optional.of(
+                    uplink != null
+                                    && !uplinkTimes.isSurelyOvertaken(quantity.sensor, uplink)
+                                    && (Double.isNaN(sample.value) || isDatedByUplink)
+                            ? sample.asOf(uplink.receivedMillis())
+                            : sample);
+        } catch (Unusable why) {
+            problems.accept(why);
+            if (payload == null) {
+                // Without a network's time it is no uplink, but perhaps a command to the device.
+                return sentMillis.isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(Sample.unknown(quantity.sensor, sentMillis));
+            }
+            return payload.speaksOfValue()
+                    ? Optional.of(Sample.unknown(quantity.sensor, earliestOf(payload, sentMillis)))
+                    : Optional.empty();
+        }
+    }
+
+    /** An unusable record from a device's log says nothing against the values since. */
+    private static OptionalLong earliestOf(Payload payload, OptionalLong sentMillis) {
+        try {
+            return LongStream.concat(payload.takenMillis().stream(), sentMillis.stream())
+                    .min();
+        } catch (Unusable _) {
+            return sentMillis;
+        }
+    }
+
     /** The id and {@code taken_at} of a plain message have been read, so they must not count as undeclared members. */
-    private void forgetWrapper(ObjectNode members, List<Quantity> quantities) {
+    private JsonNode withoutWrapper(JsonNode message, Quantity quantity) {
+        if (!(message instanceof ObjectNode whole)) {
+            return message;
+        }
+        ObjectNode members = whole.objectNode().setAll(whole);
         if (idPath.tail().matches()) {
             members.remove(idPath.getMatchingProperty());
         }
-        if (quantities.stream().allMatch(quantity -> quantity.format.timePath() == null)) {
+        if (quantity.format.timePath() == null) {
             members.remove("taken_at");
         }
+        return members;
     }
 
     private static Sample sampleOf(String sensor, Payload payload, OptionalLong wrapperMillis) throws Unusable {
@@ -156,8 +248,9 @@ public final class MessageReader {
             throw new Unusable(
                     "has a time that is no Unix time or RFC 3339 time with an offset; if each value is sent as it is measured, give --measures-on-request");
         }
+        Sample.Form form = payload.isBoolean() && !Double.isNaN(value) ? Sample.Form.BOOLEAN : Sample.Form.PLAIN;
         if (takenMillis.isEmpty()) {
-            return new Sample(sensor, value, wrapperMillis, ageMillis);
+            return new Sample(sensor, value, wrapperMillis, ageMillis, 0, form);
         }
         // An age counts back from the sending, and the payload's own time is that of the measurement.
         return new Sample(
@@ -165,6 +258,8 @@ public final class MessageReader {
                 value,
                 LongStream.concat(takenMillis.stream(), wrapperMillis.stream().map(sent -> sent - ageMillis))
                         .min(),
-                0);
+                0,
+                0,
+                form);
     }
 }

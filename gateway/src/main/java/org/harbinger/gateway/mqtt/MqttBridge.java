@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import org.harbinger.api.PushedReading;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.harbinger.gateway.mqtt.Subscription.Delivery;
 import org.harbinger.gateway.push.PushQueue;
@@ -17,9 +16,20 @@ import org.harbinger.runtime.Clock;
  *
  * <p>A message in a durable session may have waited at the broker for hours, and MQTT does not say for how long. So only messages with a
  * time of their own are taken from it. Those without one are taken from a second, live subscription, and dated by {@link Pings}.
+ * A message that speaks of a sensor's value and cannot be used leaves that sensor unchecked.
  */
 public final class MqttBridge implements AutoCloseable {
+    /** Which messages with no time give readings. */
+    public enum Undated {
+        /** None is expected, so there is no live subscription. */
+        NONE,
+        UNLESS_RETAINED,
+        /** Also those that are published with the retain flag, on the operator's word that no other broker replays them. */
+        EVEN_IF_RETAINED
+    }
+
     private final MessageReader reader;
+    private final MissedMessages missed = new MissedMessages();
     private final Uploader uploader;
     private final Clock clock;
     private final PushQueue queue;
@@ -42,14 +52,13 @@ public final class MqttBridge implements AutoCloseable {
     /**
      * Blocks until it has subscribed, however long the broker is down.
      *
-     * @param mayBeUndated whether some messages may have no time
      * @throws IOException if the broker turns it away
      */
-    public void connect(Broker broker, String clientId, boolean mayBeUndated) throws IOException, InterruptedException {
+    public void connect(Broker broker, String clientId, Undated undated) throws IOException, InterruptedException {
         subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(), clock));
-        if (mayBeUndated) {
-            subscribe(new Subscription(
-                    broker, clientId + "-live", Delivery.LIVE, reader.filters(), this::takeUndated, clock));
+        if (undated != Undated.NONE) {
+            Delivery live = undated == Undated.UNLESS_RETAINED ? Delivery.LIVE_WITH_RETAIN_FLAGS : Delivery.LIVE;
+            subscribe(new Subscription(broker, clientId + "-live", live, reader.filters(), new Live(), clock));
         }
     }
 
@@ -100,14 +109,32 @@ public final class MqttBridge implements AutoCloseable {
         }
     }
 
+    private final class Live implements Subscription.Receiver {
+        @Override
+        public void take(Message message) {
+            takeUndated(message);
+        }
+
+        @Override
+        public void began(long millis) {
+            missed.liveBegan(millis);
+        }
+
+        @Override
+        public void ended() {
+            missed.liveEnded();
+        }
+    }
+
     private void takeDated(Message message) {
         String origin = message.origin();
         List<Uploader.Entry> entries = new ArrayList<>(1);
         for (Sample sample : reader.read(message, problem -> uploader.refuse(origin, problem))) {
             if (sample.sentMillis().isPresent()) {
                 entries.add(entryOf(sample, sample.sentMillis().getAsLong(), origin));
-            } else if (message.retained()) {
-                uploader.refuse(origin, "is retained and has no time, so it may be of any age");
+            } else {
+                missed.doubtMillis(sample.sensor(), clock.wallMillis())
+                        .ifPresent(millis -> entries.add(entryOf(Sample.unknown(sample.sensor()), millis, origin)));
             }
         }
         if (message.acknowledge() == null) {
@@ -122,30 +149,34 @@ public final class MqttBridge implements AutoCloseable {
         for (Sample sample : reader.read(message, _ -> {})) {
             if (sample.sentMillis().isPresent()) {
                 long takenMillis = sample.sentMillis().getAsLong() - sample.ageMillis();
-                if (!message.retained() && sample.ageMillis() == 0) {
+                if (!message.retained() && sample.ageMillis() == 0 && !sample.isUnknown()) {
                     // By its own time, the durable subscription's copy loses to the message before it.
                     arrivals.afterUndated(sample.sensor(), takenMillis, message)
                             .ifPresent(millis -> queue.add(new Uploader.Entry(
-                                    new PushedReading(
-                                                    sample.sensor(),
-                                                    sample.value(),
-                                                    Math.min(millis, takenMillis + 999))
+                                    sample.takenAt(Math.min(millis, takenMillis + 999))
                                             .asOf(millis),
                                     message.origin())));
                 }
                 arrivals.noteDated(sample.sensor(), takenMillis, message);
-            } else if (!message.retained()) {
-                queue.add(entryOf(sample, arrivals.dateMillis(sample.sensor(), message), message.origin()));
+            } else {
+                if (message.retained() && !sample.isUnknown()) {
+                    uploader.refuse(
+                            message.origin(),
+                            "is retained and has no time, so it may be of any age; if no other broker forwards to this one,"
+                                    + " --trust-retained takes those that are published while the bridge is connected");
+                }
+                queue.add(entryOf(
+                        message.retained() ? Sample.unknown(sample.sensor()) : sample,
+                        arrivals.dateMillis(sample.sensor(), message),
+                        message.origin()));
+                missed.settle(sample.sensor());
             }
         }
     }
 
     private Uploader.Entry entryOf(Sample sample, long sentMillis, String origin) {
         long takenMillis = sentMillis - sample.ageMillis();
-        return new Uploader.Entry(
-                new PushedReading(sample.sensor(), sample.value(), takenMillis)
-                        .asOf(reader.asOfMillis(sample, takenMillis)),
-                origin);
+        return new Uploader.Entry(sample.takenAt(takenMillis).asOf(reader.asOfMillis(sample, takenMillis)), origin);
     }
 
     @Override

@@ -13,7 +13,9 @@ import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +35,21 @@ final class Subscription implements AutoCloseable {
         /** It keeps each until it is acknowledged, through restarts of the bridge. */
         DURABLE,
         /** It drops them, so whatever it sends has just been published. */
-        LIVE
+        LIVE,
+        /** The same, and it leaves the retain flag on. Another broker that forwards to it publishes such messages again at each connection. */
+        LIVE_WITH_RETAIN_FLAGS
+    }
+
+    /**
+     * What a connection is for. Some brokers give all of a login's connections one client id. A live connection's clean start would then wipe
+     * the durable session, so it first asks, without a clean start, whether its id has a session.
+     */
+    private enum Purpose {
+        /** If it has none, {@link #SUBSCRIBE} follows. One that it has may be left from an earlier question, so {@link #ASK_WITH_NEW_ID} follows. */
+        ASK_WITH_OWN_ID,
+        /** An id that was never used has a session only if the broker has replaced it, and that ends the subscription for good. */
+        ASK_WITH_NEW_ID,
+        SUBSCRIBE
     }
 
     /** Takes the messages. It must not block. */
@@ -47,11 +63,18 @@ final class Subscription implements AutoCloseable {
 
         /** The broker is about to send again each message that was not acknowledged. */
         default void expectRepeats() {}
+
+        /** The broker has accepted a connection. None of its messages has an earlier {@link Message#earliestMillis} than this. */
+        default void began(long millis) {}
+
+        /** There is no connection. */
+        default void ended() {}
     }
 
     private final Broker broker;
     private final String clientId;
     private final boolean durable;
+    private final boolean keepsRetainFlags;
     private final List<String> filters;
     private final Receiver receiver;
     private final Clock clock;
@@ -59,6 +82,7 @@ final class Subscription implements AutoCloseable {
     private final EventLoopGroup loop;
     private final CompletableFuture<Void> subscribed = new CompletableFuture<>();
     private final BitSet granted = new BitSet();
+    private Purpose purpose;
     private String lastProblem = "";
     private int retrySeconds;
 
@@ -68,6 +92,8 @@ final class Subscription implements AutoCloseable {
         this.broker = broker;
         this.clientId = clientId;
         this.durable = delivery == Delivery.DURABLE;
+        this.keepsRetainFlags = delivery == Delivery.LIVE_WITH_RETAIN_FLAGS;
+        this.purpose = durable ? Purpose.SUBSCRIBE : Purpose.ASK_WITH_OWN_ID;
         this.filters = filters;
         this.receiver = receiver;
         this.clock = clock;
@@ -110,7 +136,43 @@ final class Subscription implements AutoCloseable {
     }
 
     ByteBuf greeting() {
-        return Packets.connect(broker, clientId, durable);
+        return switch (purpose) {
+            case ASK_WITH_OWN_ID -> Packets.connect(broker, clientId, true, false);
+            // Every broker must take 23 letters and digits.
+            case ASK_WITH_NEW_ID ->
+                Packets.connect(
+                        broker,
+                        "harbinger" + HexFormat.of().toHexDigits(new SecureRandom().nextLong(), 14),
+                        true,
+                        false);
+            case SUBSCRIBE -> Packets.connect(broker, clientId, durable, keepsRetainFlags);
+        };
+    }
+
+    /** Takes the broker's answer to a connection that only asked about its session. Such a connection must then end unread. */
+    boolean wasOnlyAsking(boolean sessionPresent) {
+        if (purpose == Purpose.SUBSCRIBE) {
+            return false;
+        }
+        if (sessionPresent && purpose == Purpose.ASK_WITH_NEW_ID) {
+            String why =
+                    "it gives all of a login's connections one client id, and messages with no time need a second connection;"
+                            + " if each message has a time, give --time-path, or else have the broker keep client ids";
+            if (!fail(why)) {
+                LOG.warn(
+                        "Messages with no time give no readings until a restart, since {} has changed: {}",
+                        broker,
+                        why);
+            }
+        } else {
+            connectTo(sessionPresent ? Purpose.ASK_WITH_NEW_ID : Purpose.SUBSCRIBE);
+        }
+        return true;
+    }
+
+    private void connectTo(Purpose next) {
+        purpose = next;
+        loop.execute(this::connect);
     }
 
     void connected(Channel channel, boolean sessionPresent) {
@@ -119,6 +181,8 @@ final class Subscription implements AutoCloseable {
         LOG.info("Connected to {} as {}", broker, clientId);
         if (sessionPresent) {
             receiver.expectRepeats();
+        } else if (durable && subscribed.isDone()) {
+            LOG.warn("{} has not kept the session, so what was published since the last connection is lost", broker);
         }
         // After a crash, the broker's session may be an older one that lacks some of them.
         granted.clear();
@@ -128,7 +192,8 @@ final class Subscription implements AutoCloseable {
     }
 
     private void subscribe(Channel channel, int index) {
-        channel.writeAndFlush(Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0));
+        channel.writeAndFlush(
+                Packets.subscribe(broker.version5(), index + 1, filters.get(index), durable ? 1 : 0, keepsRetainFlags));
     }
 
     void answered(Channel channel, int packetId, int code) {
@@ -157,14 +222,25 @@ final class Subscription implements AutoCloseable {
     }
 
     /** A mistake in the options ends the start. Once they have worked, any trouble is taken to be the broker's, and to pass. */
-    void disconnected(Disconnection why) {
+    void disconnected(Disconnection why, boolean wasAccepted) {
         if (loop.isShuttingDown()) {
             return;
         }
-        if (why.needsOperator() && !subscribed.isDone()) {
-            fail(why.text());
+        if (purpose == Purpose.ASK_WITH_NEW_ID && why.needsOperator()) {
+            connectTo(Purpose.SUBSCRIBE); // It tells our ids apart, since it has just taken the other.
             return;
         }
+        boolean refusesFlags = purpose == Purpose.SUBSCRIBE && keepsRetainFlags && !broker.version5() && !wasAccepted;
+        if (refusesFlags
+                && fail(
+                        "it cannot show over MQTT 3.1.1 which messages are retained, and so may be old; use --mqtt-version 5,"
+                                + " or give --time-path, or give --trust-retained if no other broker forwards to it")) {
+            return;
+        }
+        if (why.needsOperator() && fail(why.text())) {
+            return;
+        }
+        purpose = durable ? Purpose.SUBSCRIBE : Purpose.ASK_WITH_OWN_ID;
         warn("No connection to", why.text());
         retrySeconds = Math.min(retrySeconds + 1, LONGEST_RETRY_SECONDS);
         loop.schedule(this::connect, retrySeconds, TimeUnit.SECONDS);
@@ -177,8 +253,9 @@ final class Subscription implements AutoCloseable {
         lastProblem = why;
     }
 
-    private void fail(String why) {
-        subscribed.completeExceptionally(new IOException("cannot use " + broker + ": " + why));
+    /** False if the start is over. */
+    private boolean fail(String why) {
+        return subscribed.completeExceptionally(new IOException("cannot use " + broker + ": " + why));
     }
 
     @Override

@@ -13,7 +13,6 @@ import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class ConnectionPartsTest {
@@ -61,8 +60,8 @@ class ConnectionPartsTest {
             clock.advance(1000);
             pings.sent(clock.wallMillis());
         }
-        pings.answered(clock.wallMillis());
-        Message message = new Message("a", new byte[0], false, pings.earliestMillis(clock.wallMillis()), null);
+        pings.answered();
+        Message message = new Message("a", new byte[0], false, pings.earliestMillis(), null);
         ArrivalTimes times = new ArrivalTimes(clock);
 
         assertThat(times.dateMillis("a", message)).isEqualTo(SetClock.START_MILLIS + 1000);
@@ -73,20 +72,36 @@ class ConnectionPartsTest {
     void aPausedBrokerKeepsTheConnectionForAsLongAsWeDo() {
         Broker broker = new Broker(URI.create("mqtt://localhost"), "", "", TlsFiles.NONE, true);
 
-        int keepAliveSeconds = Packets.connect(broker, "b", false).getUnsignedShort(10);
+        int keepAliveSeconds = Packets.connect(broker, "b", false, false).getUnsignedShort(10);
 
         assertThat(keepAliveSeconds).isBetween(Connection.SILENCE_SECONDS, 300);
     }
 
     @Test
-    @ExpectedToFail("a stall that ends before the next ping leaves no trace")
     void aMessageThatStalledBetweenTwoPingsIsNotDatedLate() {
         Pings pings = new Pings(0);
         pings.sent(1_000);
-        pings.answered(1_020);
+        pings.answered();
         long publishedMillis = 1_100;
 
-        assertThat(pings.earliestMillis(publishedMillis + 800)).isLessThanOrEqualTo(publishedMillis);
+        assertThat(pings.earliestMillis()).isLessThanOrEqualTo(publishedMillis);
+    }
+
+    @Test
+    void aMessageThatTheLiveConnectionMayHaveMissedIsDoubtedAsOfThatTime() {
+        MissedMessages missed = new MissedMessages();
+        assertThat(missed.doubtMillis("a", 500)).hasValue(500);
+
+        missed.liveBegan(1_000);
+        missed.settle("heard");
+        assertThat(missed.doubtMillis("a", 5_000)).hasValue(999);
+        assertThat(missed.doubtMillis("a", 6_000)).isEmpty();
+        assertThat(missed.doubtMillis("heard", 6_000)).isEmpty();
+
+        missed.liveEnded();
+        assertThat(missed.doubtMillis("heard", 7_000)).hasValue(7_000);
+        missed.liveBegan(8_000);
+        assertThat(missed.doubtMillis("heard", 9_000)).hasValue(7_999);
     }
 
     @Test

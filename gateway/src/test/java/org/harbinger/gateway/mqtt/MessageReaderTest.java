@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.SetClock;
+import org.harbinger.gateway.ValueMap;
 import org.harbinger.gateway.mqtt.MessageReader.Quantity;
 import org.harbinger.gateway.mqtt.MessageReader.Sample;
 import org.junit.jupiter.api.Tag;
@@ -21,6 +24,7 @@ import tools.jackson.core.JsonPointer;
 @Tag("fast")
 class MessageReaderTest {
     private static final OptionalLong EIGHT = OptionalLong.of(SetClock.START_MILLIS);
+    private static final long RECEIVED = SetClock.START_MILLIS + 200;
 
     private static final String CHIRPSTACK = """
             {'deduplicationId': '3ac7e3c4', 'time': '2027-01-15T08:00:00.000123+00:00',
@@ -40,7 +44,7 @@ class MessageReaderTest {
     @CsvSource({"/level, ''", "/object/level, /time"})
     void readsChirpStack(String valuePath, String timePath) {
         assertThat(read(MessageFormat.CHIRPSTACK, valuePath, timePath, CHIRPSTACK))
-                .containsExactly(new Sample("0101", 1.3, EIGHT, 0));
+                .containsExactly(new Sample("0101", 1.3, EIGHT, 0).asOf(RECEIVED));
     }
 
     @ParameterizedTest
@@ -61,8 +65,8 @@ class MessageReaderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5, 1", "3, -1740000"})
-    void anUplinkThroughASlowClockIsNoOlderThanTheFrameBeforeIt(int frame, long afterMillis) {
+    @CsvSource({"5, 1, true", "3, -1740000, false"})
+    void anUplinkThroughASlowClockIsNoOlderThanTheFrameBeforeIt(int frame, long afterMillis, boolean overtakes) {
         MessageReader reader = chirpStackReader();
         String slow = CHIRPSTACK
                 .replace("08:00:00.000123", "07:31:00")
@@ -72,15 +76,11 @@ class MessageReaderTest {
 
         for (int copy = 0; copy < 2; copy++) {
             assertThat(reader.read(message("any", slow), problems::add))
-                    .containsExactly(new Sample(
-                            "0101",
-                            1.3,
-                            OptionalLong.of(SetClock.START_MILLIS + afterMillis),
-                            0,
-                            SetClock.START_MILLIS + 60_000));
+                    .containsExactly(new Sample("0101", 1.3, OptionalLong.of(SetClock.START_MILLIS + afterMillis), 0)
+                            .asOf(SetClock.START_MILLIS + 60_000));
         }
         assertThat(reader.read(message("any", CHIRPSTACK), problems::add))
-                .containsExactly(new Sample("0101", 1.3, EIGHT, 0));
+                .containsExactly(new Sample("0101", 1.3, EIGHT, 0).asOf(overtakes ? 0 : RECEIVED));
     }
 
     @ParameterizedTest
@@ -103,6 +103,7 @@ class MessageReaderTest {
                 MessageFormat.CHIRPSTACK,
                 List.of(new TopicPattern("#")),
                 JsonPointer.compile("/deviceInfo/devEui"),
+                Set.of(),
                 device -> List.of(new Quantity(device, ReplyFormat.parse("/level", "", "", "", false))));
     }
 
@@ -123,7 +124,7 @@ class MessageReaderTest {
         String body = "{'id': 'a nan, b', 'heat': " + failed + ", 'level': 7, 'time': 1800000000}";
 
         assertThat(read(MessageFormat.JSON, "/level", "", body)).containsExactly(new Sample("a nan, b", 7, EIGHT, 0));
-        assertThat(read(MessageFormat.JSON, "/heat", "", body)).isEmpty();
+        assertThat(read(MessageFormat.JSON, "/heat", "", body)).containsExactly(Sample.unknown("a nan, b", EIGHT));
     }
 
     @Test
@@ -137,6 +138,97 @@ class MessageReaderTest {
         assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", "{'deviceInfo': {'devEui': '01'}, 'fPort': 0}"))
                 .isEmpty();
         assertThat(problems).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        CHIRPSTACK | 'fPort': 1   | 'fPort': 0
+        CHIRPSTACK | 'fPort': 1   | 'other': 1
+        CHIRPSTACK | 'fPort': 1   | 'fPort': 202
+        CHIRPSTACK | 'fPort': 1   | 'fPort': 224
+        CHIRPSTACK | 'fPort': 1   | 'fPort': 226
+        CHIRPSTACK | 'qg=='       | ''
+        CHIRPSTACK | 'qg=='       | null
+        CHIRPSTACK | 'level': 1.3 | 'firmware': 2
+        TTS        | 'f_port': 1  | 'f_cnt': 1
+        TTS        | 'f_port': 1  | 'f_port': 201
+        TTS        | frm_payload  | session_key_id
+        TTS        | 'uplink_message' | 'simulated': true, 'uplink_message'
+        TTS        | uplink_message | downlink_queued
+        """)
+    void aFrameWithNoMeasurementIsSkippedWhateverItsCodecMadeOfIt(MessageFormat format, String usual, String other) {
+        String frame = format == MessageFormat.TTS ? TTS : CHIRPSTACK;
+
+        assertThat(read(format, "/level", "", frame.replace(usual, other))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "202, 1"})
+    void onlyTheNamedPortsHaveMeasurements(int port, int samples) {
+        MessageReader reader = new MessageReader(
+                MessageFormat.CHIRPSTACK,
+                List.of(new TopicPattern("#")),
+                JsonPointer.compile("/deviceInfo/devEui"),
+                Set.of(202),
+                device -> List.of(new Quantity(device, ReplyFormat.parse("/level", "", "", "", false))));
+
+        assertThat(reader.read(message("any", CHIRPSTACK.replace("'fPort': 1", "'fPort': " + port)), problems::add))
+                .hasSize(samples);
+        assertThat(problems).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'level': 1.3 | 'level': null
+        'level': 1.3 | 'level': 'error'
+        'level': 1.3 | 'level': 1.3, 'in_service': 'maybe'
+        'object'     | 'undecoded'
+        """)
+    void anUplinkThatCannotBeUsedLeavesItsSensorUnknown(String usual, String other) {
+        assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", CHIRPSTACK.replace(usual, other)))
+                .containsExactly(Sample.unknown("0101", EIGHT));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        unavailable                            |            | UNKNOWN NaN
+        null                                   |            | UNKNOWN NaN
+        {'value': 0                            |            | UNKNOWN NaN
+        {'value': 0, 'fault': 1}               |            | UNKNOWN NaN
+        {'value': 0, 'taken_at': 'noon'}       |            | UNKNOWN NaN
+        {'out_of_service': true, 'why': 'ice'} |            | UNKNOWN NaN
+        {'battery': 3.6}                       |            |
+        {}                                     |            |
+        false                                  |            | BOOLEAN 0.0
+        true                                   | 1=0,0=1    | PLAIN 0.0
+        Occupied                               | occupied=0 | PLAIN 0.0
+        {'value': 'occupied'}                  | occupied=0 | PLAIN 0.0
+        offline                                | occupied=0 | UNKNOWN NaN
+        """)
+    void aPlainMessageGivesAValueOrADoubtOrNothing(String body, String map, String expected) {
+        ReplyFormat declared = ReplyFormat.UNDECLARED.with(ValueMap.parse(Objects.toString(map, "")));
+        MessageReader reader = new MessageReader(
+                MessageFormat.JSON,
+                List.of(new TopicPattern("{id}")),
+                JsonPointer.compile("/id"),
+                Set.of(),
+                device -> List.of(new Quantity(device, declared)));
+
+        assertThat(reader.read(message("a", body), problems::add))
+                .map(sample -> sample.form() + " " + sample.value())
+                .isEqualTo(Stream.ofNullable(expected).toList());
+    }
+
+    @Test
+    void aTimelyUplinkBehindABacklogHoldsAsOfALaterTimeThanThatBacklog() {
+        MessageReader reader = chirpStackReader();
+        String late = CHIRPSTACK.replace("08:00:00.000123", "07:50:00").replace("00.200", "00.100");
+
+        assertThat(Stream.of(late, CHIRPSTACK.replace("'fCnt': 4", "'fCnt': 5"))
+                        .map(uplink -> reader.read(message("any", uplink), problems::add)
+                                .getFirst()
+                                .asOfMillis()))
+                .containsExactly(RECEIVED - 100, RECEIVED);
     }
 
     @ParameterizedTest
@@ -155,7 +247,7 @@ class MessageReaderTest {
     @CsvSource({"2027-01-15T08:00:00", "15/01/2027 08:00", "86400", "1970-01-02T00:00:00Z"})
     void aTimeThatCannotBeReadIsNotNow(String time) {
         assertThat(read(MessageFormat.JSON, "/level", "", "{'id': 'a', 'level': 7, 'time': '" + time + "'}"))
-                .isEmpty();
+                .containsExactly(Sample.unknown("a"));
         assertThat(problems).singleElement().asString().contains("has a time that is no");
     }
 
@@ -173,7 +265,7 @@ class MessageReaderTest {
                         + time + "'}}";
 
         assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", uplink))
-                .isEqualTo(unset ? List.of(new Sample("a", 7, EIGHT, 0)) : List.of());
+                .containsExactly(unset ? new Sample("a", 7, EIGHT, 0) : Sample.unknown("a", EIGHT));
     }
 
     @Test
@@ -189,7 +281,7 @@ class MessageReaderTest {
                         "/level",
                         "",
                         CHIRPSTACK.replace("2027-01-15T08:00:00.000123", "1980-01-06T00:00:00")))
-                .containsExactly(new Sample("0101", 1.3, OptionalLong.of(SetClock.START_MILLIS + 200), 0));
+                .containsExactly(new Sample("0101", 1.3, OptionalLong.of(RECEIVED), 0).asOf(RECEIVED));
     }
 
     @Test
@@ -212,6 +304,7 @@ class MessageReaderTest {
                 MessageFormat.JSON,
                 List.of(new TopicPattern("docks/{id}/state")),
                 JsonPointer.compile("/id"),
+                Set.of(),
                 device -> Stream.of("bikes", "ebikes", "free")
                         .map(name ->
                                 new Quantity(device + "-" + name, ReplyFormat.parse("/" + name, "", "", "", false)))
@@ -276,11 +369,11 @@ class MessageReaderTest {
         JSON       | {'id': 'a', 'value': 7, 'taken_at': 'noon'}     | at /taken_at
         JSON       | {'id': 'a', 'value': 7, 'time': {}}             | at /time
         CHIRPSTACK | {'devEUI': 'AgI=', 'fPort': 5}                  | check --format
-        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'object': {}}  | at /time
+        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'object': {}}  | at /time
         CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'time': 1800000000} | give the device a codec
         """)
     void aBadMessageNamesItsCause(MessageFormat format, String body, String cause) {
-        assertThat(read(format, "", "", body)).isEmpty();
+        assertThat(read(format, "", "", body)).allMatch(Sample::isUnknown);
         assertThat(problems).singleElement().asString().contains(cause);
     }
 
@@ -290,14 +383,14 @@ class MessageReaderTest {
         ArrivalTimes arrivals = new ArrivalTimes(clock);
         long start = clock.wallMillis();
         Pings pings = new Pings(start);
-        Function<String, Long> dateOf = sensor -> arrivals.dateMillis(
-                sensor, new Message("any", new byte[0], false, pings.earliestMillis(clock.wallMillis()), null));
+        Function<String, Long> dateOf = sensor ->
+                arrivals.dateMillis(sensor, new Message("any", new byte[0], false, pings.earliestMillis(), null));
 
         assertThat(Stream.of("a", "a", "b").map(dateOf)).containsExactly(start, start + 1, start);
         clock.advance(3_600_000);
         assertThat(dateOf.apply("a")).isEqualTo(start + 2);
         pings.sent(clock.wallMillis());
-        pings.answered(clock.wallMillis());
+        pings.answered();
         assertThat(dateOf.apply("a")).isEqualTo(clock.wallMillis());
     }
 
@@ -306,20 +399,7 @@ class MessageReaderTest {
         String fault = CHIRPSTACK.replace("'battery': 3.6", "'in_service': false");
 
         assertThat(read(MessageFormat.CHIRPSTACK, "/level", "", fault))
-                .containsExactly(new Sample("0101", Double.NaN, EIGHT, 0, SetClock.START_MILLIS + 200));
-    }
-
-    @Test
-    void anUndatedMessageIsDatedByItsArrivalOnlyWhileThePingsAreOnTime() {
-        Pings pings = new Pings(0);
-        pings.sent(1_000);
-        pings.answered(1_020);
-
-        assertThat(pings.earliestMillis(1_900)).isEqualTo(1_880);
-        pings.sent(2_000);
-        assertThat(pings.earliestMillis(2_500)).isEqualTo(1_000);
-        pings.answered(9_000);
-        assertThat(pings.earliestMillis(9_500)).isEqualTo(2_000);
+                .containsExactly(new Sample("0101", Double.NaN, EIGHT, 0).asOf(RECEIVED));
     }
 
     @Test
@@ -348,6 +428,7 @@ class MessageReaderTest {
                         format,
                         List.of(new TopicPattern("#")),
                         JsonPointer.compile(format.usualIdPath()),
+                        Set.of(),
                         device -> List.of(new Quantity(device, declared)))
                 .read(message("any", body), problems::add);
     }

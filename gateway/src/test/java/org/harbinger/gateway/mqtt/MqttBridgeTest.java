@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -42,12 +43,13 @@ class MqttBridgeTest {
                 MessageFormat.JSON,
                 List.of(new TopicPattern("{id}")),
                 JsonPointer.compile("/id"),
+                Set.of(),
                 id -> List.of(new MessageReader.Quantity(id, ReplyFormat.UNDECLARED)));
         bridge = new MqttBridge(reader, new Uploader(this::push, new SetClock()), new SetClock());
         Broker broker =
                 new Broker(URI.create("mqtt://127.0.0.1:" + listener.getLocalPort()), "", "", TlsFiles.NONE, true);
         connecting = new FutureTask<>(() -> {
-            bridge.connect(broker, "bridge", false);
+            bridge.connect(broker, "bridge", MqttBridge.Undated.NONE);
             return true;
         });
         Thread.startVirtualThread(connecting);
