@@ -57,6 +57,22 @@ async function hear(events, count) {
   return heard;
 }
 
+test("a watch passes on a peak, and its server's word that it skipped readings", async (context) => {
+  const skipped = event("status", { complete: false, skipped: true, missing: [[0, 0, 1, 1]], counts: counts(1) });
+  const client = await clientOf(context, [
+    (response) =>
+      response.write(
+        snapshot([match("a", 1)]) + change(match("a", 2)) + skipped + change(match("a", 40)) + complete(1),
+      ),
+  ]);
+  const events = client.watch(QUERY);
+
+  assert.deepEqual(await hear(events, 3), ["snapshot a#1", "complete", "change a#2"]);
+  assert.equal(Reflect.get((await events.next()).value ?? {}, "skipped"), true);
+  assert.deepEqual(await hear(events, 2), ["change a#40", "complete"]);
+  await events.return();
+});
+
 /** @type {Record<string, Behaviour>} */
 const FAULTS = {
   "hangs up": (response) => response.end(),

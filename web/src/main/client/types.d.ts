@@ -103,6 +103,8 @@ export interface WatchChange extends Pick<Answer, "candidates" | "rejected"> {
 /** While `complete` is false, changes in the `missing` boxes go unnoticed. */
 export interface WatchStatus extends Pick<Answer, "complete" | "missing" | "counts" | "sent_at"> {
   type: "status";
+  /** A label may have changed and changed back unseen. `complete` is then false, and another status follows at once. */
+  skipped?: true;
   /** Added by the client when it has lost its server. */
   reason?: string;
 }

@@ -134,7 +134,10 @@ export class Watch {
       [this.#begun, this.#saidLost] = [true, false];
       return [...events, this.#status(sent.missing, sent.sent_at)];
     }
-    if (!sent.complete) return [this.#status([...snapshot.missing, ...sent.missing], sent.sent_at)];
+    if (!sent.complete) {
+      const status = this.#status([...snapshot.missing, ...sent.missing], sent.sent_at);
+      return [sent.skipped ? { ...status, skipped: true } : status];
+    }
     const counts = Object.entries(this.#known.counts());
     if (snapshot.complete && counts.some(([name, count]) => Reflect.get(sent.counts, name) !== count)) {
       throw new Unanswered("the counts show that a change was lost");

@@ -920,6 +920,7 @@ components:
       required: [complete, missing, counts, sent_at]
       properties:
         complete: {type: boolean, description: "False while changes in some of the area are not being noticed"}
+        skipped: {const: true, description: "Present if a label may have changed and changed back unseen. complete is then false, and another status follows at once."}
         missing: {type: array, items: {type: array, items: {type: number}}, description: "Boxes (west, south, east, north) around those parts"}
         counts: {$ref: "#/components/schemas/Counts"}
         sent_at: {type: string, format: date-time}

@@ -27,7 +27,11 @@ public final class KnownRows {
      */
     public record Difference(@Nullable Known before, int row) {}
 
+    /** A sensor's last label, and the highest number that it has been reported with. A later row may have left its reading out. */
+    public record Sent(Label label, long highestSeq) {}
+
     private Rows rows = new Rows(0);
+    private long[] highestSeqs = {};
 
     /** For each row, the hash of its id above its index, in rising order. A map of strings would take ten times the memory. */
     private long[] byId = {};
@@ -42,7 +46,13 @@ public final class KnownRows {
     }
 
     public long heapBytes() {
-        return rows.heapBytes() + (long) Long.BYTES * byId.length;
+        return rows.heapBytes() + 2L * Long.BYTES * byId.length;
+    }
+
+    /** What is known of the sensor in one of some other rows, or null if it is new. */
+    public @Nullable Sent sent(Rows others, int row) {
+        int known = find(others, row);
+        return known == GONE ? null : new Sent(rows.label(known), highestSeqs[known]);
     }
 
     /**
@@ -119,6 +129,7 @@ public final class KnownRows {
     }
 
     private void overwrite(int known, Rows newer, int row) {
+        highestSeqs[known] = Math.max(highestSeqs[known], newer.seq(row));
         rows.setLabel(known, newer.label(row));
         rows.setReason(known, newer.reason(row));
         rows.setReading(known, newer.value(row), newer.seq(row), newer.takenAtMillis(row));
@@ -142,14 +153,16 @@ public final class KnownRows {
     }
 
     private void rebuild(BitSet gone, Rows source, int[] added) {
-        Rows next = new Rows(rows.size() - gone.cardinality() + added.length);
+        long[] seqs = new long[rows.size() - gone.cardinality() + added.length];
+        Rows next = new Rows(seqs.length);
         for (int row = gone.nextClearBit(0); row < rows.size(); row = gone.nextClearBit(row + 1)) {
-            next.add(rows, row);
+            seqs[next.add(rows, row)] = highestSeqs[row];
         }
         for (int row : added) {
-            next.add(source, row);
+            seqs[next.add(source, row)] = source.seq(row);
         }
         rows = next;
+        highestSeqs = seqs;
         byId = new long[next.size()];
         Arrays.setAll(byId, row -> hashOfId(next, row) << Integer.SIZE | row);
         Arrays.sort(byId);

@@ -24,8 +24,14 @@ public sealed interface WatchEvent {
      * @param counts of the labels that the watch has sent so far
      * @param missing the parts of the area in which changes are not being noticed
      * @param sentAtMillis Unix time
+     * @param skipped whether readings came too fast, or their shard changed, so that a label may have changed and changed back unseen.
+     *     Such a status is not complete, and another follows at once.
      */
-    record Status(Counts counts, List<Area.Box> missing, long sentAtMillis) implements WatchEvent {
+    record Status(Counts counts, List<Area.Box> missing, long sentAtMillis, boolean skipped) implements WatchEvent {
+        public Status(Counts counts, List<Area.Box> missing, long sentAtMillis) {
+            this(counts, missing, sentAtMillis, false);
+        }
+
         /** While this is false, the lack of a change does not mean that nothing has changed. */
         public boolean complete() {
             return missing.isEmpty();

@@ -55,6 +55,11 @@ final class WatchCommand implements Callable<Integer> {
 
     /** Tells a person too, since a filter on the output may drop the statuses. */
     private void explain(WatchEvent.Status status, String trouble) {
+        if (status.skipped()) {
+            System.err.println(
+                    "Some readings were replaced before they could be shown, so a brief change may be missing.");
+            return;
+        }
         if (status.complete() && blind) {
             System.err.println("The watch is complete again.");
         } else if (!status.complete() && !blind) {

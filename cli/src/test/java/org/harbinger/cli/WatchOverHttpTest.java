@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Mode;
@@ -26,6 +28,7 @@ import org.harbinger.api.RouteArea;
 import org.harbinger.api.Rows;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.HarbingerClient;
+import org.harbinger.client.Pusher;
 import org.harbinger.client.Watch;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.AfterAll;
@@ -123,6 +126,31 @@ class WatchOverHttpTest {
                 assertThat(changed.distanceMeters(0)).isBetween(111.1, 111.3);
             }
             assertThat(ask("GET", "/metrics", "").body()).anyMatch(line -> line.matches("harbinger_watches [3-9].*"));
+        }
+    }
+
+    @Test
+    void theCommandPrintsAPeakThatWasReplacedAtOnceAndSaysWhenThereWereTooMany() throws Exception {
+        server.operator
+                .call(
+                        "PUT",
+                        "/v1/sensors/brook",
+                        Map.of("kind", "river-gauge", "lat", 8, "lon", 8, "reads_per_hour", 0))
+                .join();
+        long startMillis = System.currentTimeMillis() - 300_000;
+        IntFunction<PushedReading> sample =
+                n -> PushedReading.of("brook", n % 2 == 0 ? 0.4 : 2.3, startMillis + 1_000L * n);
+        Pusher pusher = server.client.pusher(server.token);
+        pusher.push(List.of(sample.apply(0))).join();
+        try (Launched watch = new Launched(
+                Map.of("HARBINGER_URL", server.url), "watch", "--kind=river-gauge", "--gte=1.5", "--bbox=7,7,9,9")) {
+            watch.awaitLine("{\"event\":\"snapshot\",");
+
+            pusher.push(List.of(sample.apply(1), sample.apply(2))).join();
+            assertThat(watch.awaitLine("{\"event\":\"change\",")).contains("predicted-match", "\"value\":2.3");
+
+            pusher.push(IntStream.range(3, 100).mapToObj(sample).toList()).join();
+            watch.awaitLine("{\"event\":\"status\",\"complete\":false,\"skipped\":true,");
         }
     }
 

@@ -334,7 +334,7 @@ public final class Watch implements AutoCloseable {
                 List<Area.Box> missing = Stream.concat(snapshotLacked.stream(), status.missing().stream())
                         .distinct()
                         .toList();
-                tell(new WatchEvent.Status(counts(), missing, status.sentAtMillis()));
+                tell(new WatchEvent.Status(counts(), missing, status.sentAtMillis(), status.skipped()));
             }
         }
 

@@ -45,6 +45,9 @@ final class JsonAnswerReader {
     private long seq;
     private long takenAtMillis;
 
+    /** Of a watch's status. */
+    private boolean skipped;
+
     private JsonAnswerReader(JsonParser in, Rows rows, long sentNanos) {
         this.in = in;
         this.rows = rows;
@@ -57,9 +60,7 @@ final class JsonAnswerReader {
 
     /** A watch's status has an answer's members, but no rows. */
     static WatchEvent.Status readStatus(byte[] bytes, int length) throws MalformedAnswerException {
-        Answer answer = read(bytes, length, 0, reader -> reader.answer(false));
-        require(answer.complete() == answer.missing().isEmpty(), "'complete' and 'missing' disagree");
-        return new WatchEvent.Status(answer.counts(), answer.missing(), answer.sentAtMillis());
+        return read(bytes, length, 0, JsonAnswerReader::status);
     }
 
     static WatchEvent.Change readChange(byte[] bytes, int length) throws MalformedAnswerException {
@@ -77,6 +78,12 @@ final class JsonAnswerReader {
         } catch (JacksonException | Refusal | DateTimeException | NumberFormatException e) {
             throw new MalformedAnswerException("its JSON is cut short or damaged", e);
         }
+    }
+
+    private WatchEvent.Status status() throws MalformedAnswerException {
+        Answer answer = answer(false);
+        require(answer.complete() == answer.missing().isEmpty(), "'complete' and 'missing' disagree");
+        return new WatchEvent.Status(answer.counts(), answer.missing(), answer.sentAtMillis(), skipped);
     }
 
     private WatchEvent.Change change() throws MalformedAnswerException {
@@ -120,6 +127,7 @@ final class JsonAnswerReader {
                 case "counts" -> counts = counts();
                 case "expected_matches" -> expectedMatches = in.getDoubleValue();
                 case "complete" -> complete = in.getBooleanValue();
+                case "skipped" -> skipped = in.getBooleanValue();
                 case "missing" -> {
                     while (in.nextToken() == JsonToken.START_ARRAY) {
                         missing.add(new Area.Box(nextNumber(), nextNumber(), nextNumber(), nextNumber()));

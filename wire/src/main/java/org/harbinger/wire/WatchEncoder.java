@@ -46,6 +46,7 @@ public final class WatchEncoder {
             put(
                     out,
                     utf8("event: status\ndata: {\"complete\":" + status.complete()
+                            + (status.skipped() ? ",\"skipped\":true" : "")
                             + ",\"missing\":" + JsonSyntax.boxes(status.missing())
                             + ",\"counts\":" + JsonSyntax.counts(status.counts())
                             + ",\"sent_at\":"));

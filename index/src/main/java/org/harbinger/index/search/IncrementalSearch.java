@@ -1,8 +1,12 @@
 package org.harbinger.index.search;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Area;
 import org.harbinger.api.Query;
@@ -13,6 +17,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.search.wire.Trail;
 import org.harbinger.runtime.FairQueue;
 import org.harbinger.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -26,12 +31,23 @@ public final class IncrementalSearch {
     public static final class Bookmark {
         private final Topology topology;
         private final List<ShardRange> ranges;
-        private final long[] entries;
+        /** Null if the next search has to fetch the whole scope. */
+        private final long @Nullable [] entries;
 
-        private Bookmark(Topology topology, List<ShardRange> ranges, long[] entries) {
+        /** By group, the last entry of its trail that has been fetched. A shard that fails to answer keeps its own. */
+        private final Map<Long, Long> followed;
+
+        private Bookmark(
+                Topology topology, List<ShardRange> ranges, long @Nullable [] entries, Map<Long, Long> followed) {
+            this.followed = followed;
             this.topology = topology;
             this.ranges = ranges;
             this.entries = entries;
+        }
+
+        /** The same, for a search that must fetch the whole scope. */
+        public Bookmark forWholeScope() {
+            return new Bookmark(topology, List.of(), null, followed);
         }
     }
 
@@ -41,10 +57,9 @@ public final class IncrementalSearch {
      * @param answer it has no pages. If its counts exceed the limit on rows, some rows are left out.
      * @param isWhole whether it has the whole scope. Otherwise it has the sensors that were written to, and no sensor has
      *     entered or left the scope.
-     * @param bookmark null if the next search has to fetch the whole scope
+     * @param trails one for each shard that is current
      */
-    public record Result(
-            Answer answer, boolean isWhole, @Nullable Bookmark bookmark) {}
+    public record Result(Answer answer, boolean isWhole, Bookmark bookmark, List<Trail> trails) {}
 
     private final Coordinator coordinator;
 
@@ -55,7 +70,7 @@ public final class IncrementalSearch {
     /**
      * Call it on {@code loop}, where it also completes, or fails with a refusal. It neither waits for sensors nor counts as demand.
      *
-     * @param since from the last result for the same query, or null for the whole scope
+     * @param since from the last result for the same query, or null for the first
      * @param isRepeat whether it serves only watches that have begun. Many of those search at the same moment, so refusing them would
      *     keep an overload going after its cause had ended.
      */
@@ -75,7 +90,7 @@ public final class IncrementalSearch {
             QueryExecution execution = new QueryExecution(coordinator, timed, app, topology, queue, job, 0);
             Attempt attempt = new Attempt(timed.query(), mostRows, topology, execution);
             execution.resume(_ -> attempt.start(since), attempt);
-            return execution.outcome().thenApply(answer -> new Result(answer, attempt.isWhole, attempt.bookmark));
+            return execution.outcome().thenApply(answer -> attempt.resultOf(answer));
         });
     }
 
@@ -87,7 +102,9 @@ public final class IncrementalSearch {
         private List<ShardRange> ranges = List.of();
         private List<Area.Box> closed = List.of();
         private boolean isWhole;
-        private @Nullable Bookmark bookmark;
+        private long @Nullable [] entries;
+        private Map<Long, Long> followed = Map.of();
+        private List<ShardPart> lastParts = List.of();
 
         Attempt(Query query, int mostRows, Topology topology, QueryExecution execution) {
             this.query = query;
@@ -99,23 +116,26 @@ public final class IncrementalSearch {
         void start(@Nullable Bookmark since) {
             // A forced recovery begins a new epoch, in which logs may use their numbers again.
             Bookmark usable = since != null && since.topology.epoch() == topology.epoch() ? since : null;
-            ranges = usable != null && usable.topology.version() == topology.version()
+            followed = usable == null ? Map.of() : usable.followed;
+            long[] written = usable == null ? null : usable.entries;
+            ranges = usable != null && written != null && usable.topology.version() == topology.version()
                     ? usable.ranges
                     : Coordinator.rangesOf(query, topology);
             closed = new ClosedParts(topology).missingFrom(query.kind(), query.area());
-            if (usable != null && usable.ranges.equals(ranges) && closed.isEmpty()) {
-                fetchWritten(usable);
+            if (usable != null && written != null && usable.ranges.equals(ranges) && closed.isEmpty()) {
+                fetchWritten(written);
             } else {
                 fetchWhole();
             }
         }
 
-        private void fetchWritten(Bookmark since) {
-            execution.watchSince(range -> since.entries[ranges.indexOf(range)]);
+        private void fetchWritten(long[] since) {
+            execution.watchSince(range -> since[ranges.indexOf(range)]);
             Round round = new Round(execution, all -> {
                 Parts parts = new Parts(all);
-                bookmark = parts.complete() ? bookmarkOf(all) : null;
-                if (bookmark == null) {
+                lastParts = all;
+                entries = parts.complete() ? entriesOf(all) : null;
+                if (entries == null) {
                     fetchWhole();
                 } else {
                     execution.finish(coordinator.answer(parts.counts(), 0, parts.takeRows(), true, List.of(), null));
@@ -126,13 +146,14 @@ public final class IncrementalSearch {
 
         private void fetchWhole() {
             isWhole = true;
-            execution.watchSince(_ -> PartRequest.WHOLE_WATCH);
+            execution.watchSince(range -> PartRequest.wholeWatch(followed.getOrDefault(range.group(), 0L)));
             ScopeSnapshot.take(execution, query, topology, ranges, mostRows, scope -> {
                 // While two shards hold a sensor that is moving, a write to either copy could pass for one to the
                 // other.
-                bookmark = scope.complete() && scope.repeats().isEmpty() && closed.isEmpty()
-                        ? bookmarkOf(scope.parts().all())
+                entries = scope.complete() && scope.repeats().isEmpty() && closed.isEmpty()
+                        ? entriesOf(scope.parts().all())
                         : null;
+                lastParts = scope.parts().all();
                 Rows rows = Listing.withoutRepeats(
                         scope.parts().takeRows(), scope.repeats(), new TreeSet<>(scope.staleCopies()));
                 Answer found = coordinator.answer(
@@ -146,19 +167,33 @@ public final class IncrementalSearch {
             });
         }
 
+        Result resultOf(Answer answer) {
+            Map<Long, Long> further = new HashMap<>();
+            ranges.forEach(range -> further.put(range.group(), followed.getOrDefault(range.group(), 0L)));
+            List<Trail> trails = new ArrayList<>(lastParts.size());
+            for (ShardPart part : lastParts) {
+                if (part.standing() != ShardPart.Standing.CURRENT) {
+                    continue;
+                }
+                Trail trail = part.trail();
+                if (part.entry() != RecentWrites.NO_ENTRY) {
+                    further.put(trail.getGroup(), part.entry());
+                }
+                trails.add(trail.toBuilder()
+                        .setFromCell(part.fromCell())
+                        .setToCell(part.toCell())
+                        .build());
+            }
+            return new Result(answer, isWhole, new Bookmark(topology, ranges, entries, further), trails);
+        }
+
         /** Null if a shard has split, or names no entry because it is newly built or has a reading in doubt. */
-        private @Nullable Bookmark bookmarkOf(List<ShardPart> parts) {
+        private long @Nullable [] entriesOf(List<ShardPart> parts) {
             if (parts.size() != ranges.size()) {
                 return null;
             }
-            long[] entries = new long[parts.size()];
-            for (int i = 0; i < entries.length; i++) {
-                entries[i] = parts.get(i).entry();
-                if (entries[i] == RecentWrites.NO_ENTRY) {
-                    return null;
-                }
-            }
-            return new Bookmark(topology, ranges, entries);
+            long[] last = parts.stream().mapToLong(ShardPart::entry).toArray();
+            return LongStream.of(last).anyMatch(entry -> entry == RecentWrites.NO_ENTRY) ? null : last;
         }
     }
 }

@@ -106,8 +106,11 @@ final class PartCodec {
 
     /** A verified row travels with the life that it has left at {@code nowNanos}. */
     static PartReply encode(ShardPart part, RowCodec.Rejected rejected, long nowNanos) {
-        return PartReply.newBuilder()
-                .setStanding(part.standing().ordinal())
+        PartReply.Builder reply = PartReply.newBuilder();
+        if (part.trail().getGroup() != 0) {
+            reply.setTrail(part.trail());
+        }
+        return reply.setStanding(part.standing().ordinal())
                 .setFromCell(part.fromCell())
                 .setToCell(part.toCell())
                 .setChange(part.change())
@@ -137,7 +140,8 @@ final class PartCodec {
                 reply.getSuccessorsList(),
                 reply.getWants(),
                 reply.getLeader(),
-                reply.getEntry());
+                reply.getEntry(),
+                reply.getTrail());
     }
 
     static Totals totals(Counts counts, double expectedMatches) {

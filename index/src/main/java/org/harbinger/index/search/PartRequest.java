@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param asker the query's number in {@link RecentRefusals}
  * @param metadataVersion that of the metadata that the query goes by
  * @param onlyIds unless empty, the scope is cut down to these
- * @param sinceEntry for a watch, the entry of the log after which a sensor must have been written to, or {@link #WHOLE_WATCH}.
+ * @param sinceEntry for a watch, the entry of the log after which a sensor must have been written to, or {@link #wholeWatch}.
  *     Otherwise {@link #NO_WATCH}.
  */
 record PartRequest(
@@ -40,8 +40,18 @@ record PartRequest(
 
     static final long NO_WATCH = 0;
 
-    /** A watch wants every sensor in scope. */
-    static final long WHOLE_WATCH = -1;
+    /** A watch wants every sensor in scope, and has not followed this shard's log. */
+    static final long WHOLE_WATCH = wholeWatch(0);
+
+    /** A watch wants every sensor in scope, and has followed this shard's log through an entry. */
+    static long wholeWatch(long followedEntry) {
+        return -1 - followedEntry;
+    }
+
+    /** For a watch, the entry after which it wants the shard's trail, or 0 for all that is kept. */
+    long followedEntry() {
+        return sinceEntry > 0 ? sinceEntry : -1 - sinceEntry;
+    }
 
     PartRequest withoutWait() {
         return new PartRequest(

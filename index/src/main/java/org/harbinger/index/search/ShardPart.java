@@ -4,6 +4,7 @@ import java.util.List;
 import org.harbinger.api.Counts;
 import org.harbinger.api.Rows;
 import org.harbinger.index.search.wire.AskReads;
+import org.harbinger.index.search.wire.Trail;
 import org.harbinger.index.shard.wire.Mover;
 import org.harbinger.index.shard.wire.Successor;
 
@@ -17,6 +18,7 @@ import org.harbinger.index.shard.wire.Successor;
  * @param wants the reads that the query should wait for; if there are any, its demand has not been counted
  * @param leader whom to ask for them, or empty
  * @param entry the last entry of the log that it shows in full, or 0 if that is unknown
+ * @param trail for a watch; see {@link Trails}
  */
 record ShardPart(
         Standing standing,
@@ -31,7 +33,8 @@ record ShardPart(
         List<Successor> successors,
         AskReads wants,
         String leader,
-        long entry) {
+        long entry,
+        Trail trail) {
 
     /** Its id and its places are shared with the shard, unless it came from another server. */
     private static final long MOVER_BYTES = 200;
@@ -62,7 +65,8 @@ record ShardPart(
                 List.of(),
                 AskReads.getDefaultInstance(),
                 "",
-                0);
+                0,
+                Trail.getDefaultInstance());
     }
 
     /** With other rows, which may be those of other parts. Over all of them, as many are listed or left as before. */
@@ -81,7 +85,8 @@ record ShardPart(
                 successors,
                 wants,
                 leader,
-                entry);
+                entry,
+                trail);
     }
 
     ShardPart unconfirmed() {
@@ -98,11 +103,12 @@ record ShardPart(
                 successors,
                 wants,
                 leader,
-                entry);
+                entry,
+                trail);
     }
 
     long heapBytes() {
-        return rows.heapBytes() + Waits.heapBytes(wants) + MOVER_BYTES * movers.size();
+        return rows.heapBytes() + Waits.heapBytes(wants) + MOVER_BYTES * movers.size() + 2L * trail.getSerializedSize();
     }
 
     boolean wantsReads() {

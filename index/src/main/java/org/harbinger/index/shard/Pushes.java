@@ -140,11 +140,15 @@ final class Pushes {
         if (!push.getGateway().isEmpty() && !push.getGateway().equals(table.gatewayId(slot))) {
             return PushFate.PUSH_FATE_OTHER_GATEWAY;
         }
+        return state.replaced.aroundGetting(state, slot, () -> apply(state, slot, push, nowMillis));
+    }
+
+    private static PushFate apply(ShardState state, int slot, Push push, long nowMillis) {
         double value = push.hasValue() ? Precision.asWritten(push.getValue()) : Double.NaN;
         if (state.uses(ClusterVersion.RELEASE_0_5)) {
             return judge(state, slot, push, value, nowMillis);
         }
-        if (push.hasValue() && !state.contents.kind().accepts(value, table.capacity(slot))) {
+        if (push.hasValue() && !state.contents.kind().accepts(value, state.table.capacity(slot))) {
             if (state.saferRules() && push.getReopens()) {
                 Restatements.endClosure(state, slot, push.getAsOfMs());
             }

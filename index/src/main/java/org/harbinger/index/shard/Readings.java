@@ -47,7 +47,7 @@ public final class Readings {
 
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.saferRules()) {
-            takeAnswer(state, slot, close, charge);
+            state.replaced.around(state, slot, () -> takeAnswer(state, slot, close, charge));
         } else if (close.getRules() > ReleasedReadings.LAST_RULES) {
             PointReadings.learnAnswer(state, slot, close, charge);
         } else {
@@ -59,7 +59,7 @@ public final class Readings {
     /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
     static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
         if (state.saferRules()) {
-            return takeReport(state, slot, report, heardMillis);
+            return state.replaced.aroundGetting(state, slot, () -> takeReport(state, slot, report, heardMillis));
         }
         return report.getRules() > ReleasedReadings.LAST_RULES
                 ? PointReadings.learnReport(state, slot, report, heardMillis)
@@ -71,13 +71,17 @@ public final class Readings {
         if (!state.saferRules()) {
             PointReadings.learnPassedReport(state, slot, report, heardMillis);
         } else if (Pushes.hasPassedCharge(state, slot) || report.getSeq() <= state.table.lastSeq(slot)) {
-            Observation reported = reportIn(state, slot, Source.MIXED, report, heardMillis);
-            Observation seen = ifUsable(state, slot, report, reported);
-            if (seen == null) {
-                takeIfImpossible(state, slot, report, reported, false);
-            } else {
-                takeAsPush(state, slot, seen, ReadingOrder.admit(state, slot, seen));
-            }
+            state.replaced.around(state, slot, () -> takePassedReport(state, slot, report, heardMillis));
+        }
+    }
+
+    private static void takePassedReport(ShardState state, int slot, Close report, long heardMillis) {
+        Observation reported = reportIn(state, slot, Source.MIXED, report, heardMillis);
+        Observation seen = ifUsable(state, slot, report, reported);
+        if (seen == null) {
+            takeIfImpossible(state, slot, report, reported, false);
+        } else {
+            takeAsPush(state, slot, seen, ReadingOrder.admit(state, slot, seen));
         }
     }
 

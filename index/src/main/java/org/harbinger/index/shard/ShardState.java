@@ -70,6 +70,9 @@ public final class ShardState {
     /** Empty without {@link #saferRules}. */
     final NewestColumn newest;
 
+    /** Its machine gives it its own, which outlasts a rebuild. */
+    ReplacedReadings replaced = new ReplacedReadings();
+
     final Arms arms = new Arms();
     final ArmedOdds armedOdds;
     /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */

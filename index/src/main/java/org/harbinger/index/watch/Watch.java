@@ -50,6 +50,7 @@ final class Watch {
 
     private Counts counts = Counts.NONE;
     private List<Area.Box> saidMissing = List.of();
+    private boolean saidSkipped;
     private OptionalLong demandedNanos = OptionalLong.empty();
 
     Watch(Query query, Loop loop, Consumer<WatchEvent> listener) {
@@ -143,6 +144,22 @@ final class Watch {
         return change(own, apart.replace(own, found.missing()), blind);
     }
 
+    /** Its own part of one step of a {@link Replay}, or null if it has none. No sensor leaves in that. */
+    WatchEvent.@Nullable Change pastChange(Rows step, List<Difference> differences) {
+        KnownRows apart = sentApart;
+        if (apart == null) {
+            return change(step, differences, true);
+        }
+        Rows own = ownRows(step);
+        return change(own, apart.update(own, List.of()), true);
+    }
+
+    /** Says that it may have skipped a change. Its next status follows at once. */
+    WatchEvent.Status skipped(long wallMillis) {
+        saidSkipped = true;
+        return new WatchEvent.Status(counts, List.of(bounds), wallMillis, true);
+    }
+
     private WatchEvent.@Nullable Change change(Rows rows, List<Difference> differences, boolean blind) {
         IntList changed = new IntArrayList(0);
         List<String> left = new ArrayList<>(0);
@@ -180,9 +197,10 @@ final class Watch {
     /** Its status, if that is {@code due} or if what it lacks has changed. Otherwise null. */
     WatchEvent.@Nullable Status status(List<Area.Box> groupMissing, boolean due, long wallMillis) {
         List<Area.Box> missing = ownPartsOf(groupMissing);
-        if (!due && missing.equals(saidMissing)) {
+        if (!due && !saidSkipped && missing.equals(saidMissing)) {
             return null;
         }
+        saidSkipped = false;
         saidMissing = missing;
         return new WatchEvent.Status(counts, missing, wallMillis);
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Twice a second it fetches the sensors that have been written to. Every ten seconds it fetches the whole box, to find the
  * labels that have changed by age, or through what neighbours read. It also does so for a new watch's snapshot. Each search
- * begins after the last has ended and proves that its replicas are current, so no {@code seq} goes back.
+ * begins after the last has ended and proves that its replicas are current, so no {@code seq} goes back. What came and went
+ * between two searches is sent first, as a {@link Replay}.
  *
  * <p>journal/watches.md has the designs that this was weighed against.
  */
@@ -164,7 +165,13 @@ final class WatchGroup {
         long begunNanos = lane.nowNanos();
         searching = true;
         incremental
-                .search(asked, mostRows(), whole ? null : bookmark, joining.isEmpty(), key.app(), lane.loop())
+                .search(
+                        asked,
+                        mostRows(),
+                        whole && bookmark != null ? bookmark.forWholeScope() : bookmark,
+                        joining.isEmpty(),
+                        key.app(),
+                        lane.loop())
                 .thenAccept(result -> take(asked, result, joining, begunNanos))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -211,6 +218,9 @@ final class WatchGroup {
         confirmedNanos = begunNanos;
         refusedNanos = OptionalLong.empty();
         demoteVerified(found);
+        if (!members.isEmpty()) {
+            replay(new Replay(known, found.rows(), result.trails()));
+        }
         sendChanges(found, result.isWhole());
         if (result.isWhole()) {
             wholeIsDue = false;
@@ -226,6 +236,24 @@ final class WatchGroup {
         Rows rows = found.rows();
         for (int row = rows.nextVerified(0); row < rows.size(); row = rows.nextVerified(row + 1)) {
             rows.demoteIfExpired(row, query, found.kindMaxAgeSeconds(), rows.verifiedUntilNanos(row));
+        }
+    }
+
+    private void replay(Replay replay) {
+        for (Rows step : replay.steps()) {
+            List<Difference> differences = known.update(step, List.of());
+            for (Watch watch : members) {
+                WatchEvent.Change change = watch.isOver() ? null : watch.pastChange(step, differences);
+                if (change != null) {
+                    lane.send(watch, change);
+                }
+            }
+        }
+        for (Watch watch : members) {
+            if (!watch.isOver() && replay.hasSkipped(watch)) {
+                lane.send(watch, watch.skipped(lane.wallMillis()));
+                wasComplete = false;
+            }
         }
     }
 

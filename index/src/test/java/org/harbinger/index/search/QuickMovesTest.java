@@ -21,6 +21,7 @@ import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.shard.Contents;
+import org.harbinger.index.shard.ReplacedReadings;
 import org.harbinger.index.shard.ShardMachine;
 import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.BeforeEach;
@@ -159,7 +160,8 @@ class QuickMovesTest {
                 List.of(),
                 PartRequest.NO_WATCH);
         return Objects.requireNonNull(
-                new PartMaker(request, contents, null, stalling, new RecentRefusals(real)).step(""));
+                new PartMaker(request, contents, null, stalling, new RecentRefusals(real), new ReplacedReadings())
+                        .step(""));
     }
 
     private Contents contentsAt(Sensor sensor) {

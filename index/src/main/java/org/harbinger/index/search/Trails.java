@@ -1,0 +1,96 @@
+package org.harbinger.index.search;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.harbinger.api.Label;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Shape;
+import org.harbinger.core.search.EvidenceAge;
+import org.harbinger.index.search.wire.PastRow;
+import org.harbinger.index.search.wire.SensorTrail;
+import org.harbinger.index.search.wire.Trail;
+import org.harbinger.index.shard.ReplacedReadings;
+import org.harbinger.index.shard.ReplacedReadings.Replaced;
+
+/**
+ * Makes a part's <em>trail</em>: the rows that a watch would have been sent since its last search, if it had searched after every reading.
+ *
+ * <p>No forecast can be made for a reading that has been replaced. So it is labelled as of the moment at which it was taken, with a
+ * probability of 1 or 0. It is unchecked if it was in doubt, is older than the query allows, or the query is about a later time.
+ */
+final class Trails {
+    /** Each takes an event of its own, and a stream holds 32 that have yet to be sent. */
+    static final int MOST_CHANGES_OF_A_SENSOR = 16;
+
+    private final Query query;
+    private final long nowMillis;
+    private final long limitMillis;
+
+    /** {@code nowMillis} is {@link Long#MIN_VALUE} while this server is unsure of the time. */
+    Trails(Query query, long nowMillis, long limitMillis) {
+        this.query = query;
+        this.nowMillis = nowMillis;
+        this.limitMillis = limitMillis;
+    }
+
+    Trail.Builder of(ReplacedReadings.Since since) {
+        Trail.Builder trail =
+                Trail.newBuilder().setIsWhole(since.isWhole()).setLacksUnnumbered(since.lacksUnnumbered());
+        if (since.replaced().isEmpty()) {
+            return trail;
+        }
+        Shape shape = Shape.of(query.area());
+        Map<ByteString, SensorTrail.Builder> bySensor = new LinkedHashMap<>();
+        for (Replaced replaced : since.replaced()) {
+            if (shape.contains(replaced.lat(), replaced.lon())) {
+                ByteString id = UnsafeByteOperations.unsafeWrap(replaced.idUtf8());
+                add(bySensor.computeIfAbsent(id, _ -> SensorTrail.newBuilder().setId(id)), rowOf(replaced));
+            }
+        }
+        // In a whole trail, the first row is what the watch has been sent already. Most sensors have no other.
+        bySensor.values().stream()
+                .filter(sensor -> !since.isWhole() || sensor.getRowsCount() > 1)
+                .forEach(trail::addSensors);
+        return trail;
+    }
+
+    /** Only the watch knows which label it gave the first row, so the second is always added. */
+    private static void add(SensorTrail.Builder sensor, PastRow row) {
+        int rows = sensor.getRowsCount();
+        if (rows > 1
+                && sensor.getRows(rows - 1).getLabel() == row.getLabel()
+                && sensor.getRows(rows - 1).getInRange() == row.getInRange()) {
+            return;
+        }
+        if (rows > MOST_CHANGES_OF_A_SENSOR) {
+            sensor.setIsCut(true);
+        } else {
+            sensor.addRows(row);
+        }
+    }
+
+    private PastRow rowOf(Replaced replaced) {
+        long ageMillis = nowMillis == Long.MIN_VALUE
+                ? EvidenceAge.UNKNOWN_MILLIS
+                : EvidenceAge.since(replaced.saidMillis(), nowMillis);
+        boolean inRange =
+                replaced.saidMillis() != Long.MIN_VALUE && query.range().contains(replaced.value());
+        boolean isSure = ageMillis <= limitMillis && query.later() == null;
+        float probability = !isSure ? Float.NaN : inRange ? 1 : 0;
+        return PastRow.newBuilder()
+                .setLabel((isSure ? query.labelFor(probability) : Label.UNCHECKED).ordinal())
+                .setProbability(probability)
+                .setAgeS(ageMillis == EvidenceAge.UNKNOWN_MILLIS ? Rows.NO_AGE : (int) (ageMillis / 1_000))
+                .setInRange(inRange)
+                .setIsShown(replaced.isShown())
+                .setLat(replaced.lat())
+                .setLon(replaced.lon())
+                .setValue(replaced.shownValue())
+                .setSeq(replaced.seq())
+                .setTakenAtMs(replaced.takenAtMillis())
+                .build();
+    }
+}

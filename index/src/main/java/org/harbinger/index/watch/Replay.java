@@ -1,0 +1,133 @@
+package org.harbinger.index.watch;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Area;
+import org.harbinger.api.KnownRows;
+import org.harbinger.api.Label;
+import org.harbinger.api.Reason;
+import org.harbinger.api.RowCells;
+import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Cells;
+import org.harbinger.index.search.wire.PastRow;
+import org.harbinger.index.search.wire.SensorTrail;
+import org.harbinger.index.search.wire.Trail;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of label that came and went between two searches of a group, from its shards' trails. They are sent before the changes that
+ * the search found.
+ *
+ * <p>A trail may not reach back to the last search, as after a split or a flood of readings. A sensor's own numbers then show whether
+ * a reading may have been skipped.
+ */
+final class Replay {
+    private static final Label[] LABELS = Label.values();
+
+    private final KnownRows known;
+    private final Rows found;
+    private final List<Rows> steps = new ArrayList<>(0);
+    private final List<Area.Point> skipped = new ArrayList<>(0);
+    private final boolean skippedAnywhere;
+
+    /** Call it before {@code known} has taken in the rows that were {@code found}. */
+    Replay(KnownRows known, Rows found, List<Trail> trails) {
+        this.known = known;
+        this.found = found;
+        this.skippedAnywhere = trails.stream().anyMatch(Trail::getLacksUnnumbered);
+        if (trails.stream().allMatch(trail -> trail.getIsWhole() && trail.getSensorsCount() == 0)) {
+            return;
+        }
+        // A shard that has been split may have the start of a sensor's trail, and its successor the rest.
+        Map<ByteString, List<SensorTrail>> byId = new HashMap<>();
+        trails.stream()
+                .flatMap(trail -> trail.getSensorsList().stream())
+                .forEach(sensor -> byId.computeIfAbsent(sensor.getId(), _ -> new ArrayList<>(1))
+                        .add(sensor));
+        byId.values()
+                .forEach(own -> own.sort(
+                        Comparator.comparingLong(sensor -> sensor.getRows(0).getSeq())));
+        List<Trail> partial =
+                trails.stream().filter(trail -> !trail.getIsWhole()).toList();
+        for (int row = 0; row < found.size(); row++) {
+            List<SensorTrail> own = byId.getOrDefault(UnsafeByteOperations.unsafeWrap(found.idUtf8(row)), List.of());
+            boolean isWhole = !isInAny(partial, row);
+            if (!own.isEmpty() || !isWhole) {
+                follow(row, own, isWhole);
+            }
+        }
+    }
+
+    /** In order. Each has at most one row of a sensor. */
+    List<Rows> steps() {
+        return steps;
+    }
+
+    /** Whether a reading in a watch's area may have changed a label, and is in no step. */
+    boolean hasSkipped(Watch watch) {
+        return skippedAnywhere || skipped.stream().anyMatch(place -> watch.contains(place.lat(), place.lon()));
+    }
+
+    private boolean isInAny(List<Trail> trails, int row) {
+        long cell = trails.isEmpty() ? 0 : Cells.of(found.lat(row), found.lon(row));
+        return trails.stream().anyMatch(trail -> trail.getFromCell() <= cell && cell < trail.getToCell());
+    }
+
+    private void follow(int row, List<SensorTrail> own, boolean isWhole) {
+        KnownRows.Sent sent = known.sent(found, row);
+        long sentSeq = sent == null ? 0 : sent.highestSeq();
+        Label label = sent == null ? null : sent.label();
+        long oldestSeq = found.seq(row);
+        int step = 0;
+        for (SensorTrail trail : own) {
+            oldestSeq = Math.min(oldestSeq, trail.getRows(0).getSeq());
+            for (int i = 0; i < trail.getRowsCount(); i++) {
+                PastRow past = trail.getRows(i);
+                // With no number, only its place in a whole trail shows that a row is new.
+                boolean isNew =
+                        past.getSeq() > sentSeq || (past.getSeq() == sentSeq && !past.getIsShown() && isWhole && i > 0);
+                // The row that was found may be older, or hide a reading that is being saved. The next search brings
+                // this again.
+                boolean isPast = past.getSeq() <= found.seq(row);
+                if (isNew && isPast && isHere(row, past) && isNews(past, label)) {
+                    addToStep(step++, row, past);
+                    label = LABELS[past.getLabel()];
+                    sentSeq = past.getSeq();
+                }
+            }
+        }
+        boolean hasGap = !isWhole && sent != null && oldestSeq > sent.highestSeq() + 1;
+        if (hasGap || own.stream().anyMatch(SensorTrail::getIsCut)) {
+            skipped.add(new Area.Point(found.lat(row), found.lon(row)));
+        }
+    }
+
+    /** What a sensor said before a move is no evidence where it is now. */
+    private boolean isHere(int row, PastRow past) {
+        return past.getLat() == found.lat(row) && past.getLon() == found.lon(row);
+    }
+
+    /** A reading in the range is worth an event even if it is too old to take the label of a match. */
+    private static boolean isNews(PastRow past, @Nullable Label sent) {
+        Label label = LABELS[past.getLabel()];
+        return label != sent || (label == Label.UNCHECKED && past.getInRange());
+    }
+
+    private void addToStep(int step, int row, PastRow past) {
+        if (step == steps.size()) {
+            steps.add(new Rows(1));
+        }
+        Rows rows = steps.get(step);
+        int copy = rows.add(found, row);
+        rows.setLabel(copy, LABELS[past.getLabel()]);
+        rows.setReason(copy, Float.isNaN(past.getProbability()) ? Reason.NO_MODEL : Reason.NOT_WAITED);
+        rows.setReading(copy, past.getValue(), past.getSeq(), past.getTakenAtMs());
+        rows.setEstimate(copy, null);
+        RowCells.setForecast(rows.cells(), copy, past.getProbability(), past.getAgeS());
+    }
+}

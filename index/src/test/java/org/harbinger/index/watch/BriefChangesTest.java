@@ -1,0 +1,246 @@
+package org.harbinger.index.watch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.harbinger.api.Area;
+import org.harbinger.api.Label;
+import org.harbinger.api.PushedReading;
+import org.harbinger.api.Query;
+import org.harbinger.api.Rows;
+import org.harbinger.api.Sensor;
+import org.harbinger.api.WatchEvent;
+import org.harbinger.index.TestCluster;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Readings that are replaced before a watch's next search. A dock matches with 5 bikes or more. */
+class BriefChangesTest {
+    private static final Query HERE = TestCluster.everything().withArea(new Area.Circle(51.5, -0.12, 100));
+    private static final double CLOSED = Double.NaN;
+
+    private TestCluster cluster;
+    private long takenMillis;
+
+    /** What one watch has been told of the dock, in words, and of its own sight. A forecast that leans to "no" counts as that. */
+    private final class Heard {
+        final List<String> words = new ArrayList<>();
+        long seq;
+        boolean complete = true;
+        boolean begun;
+
+        Heard(String server, Query query) {
+            var _ = cluster.node(server).watch(query, "app", cluster.queryLoop(server), this::take);
+            cluster.sim.runUntil(() -> begun, Duration.ofSeconds(15));
+        }
+
+        private void take(WatchEvent event) {
+            begun = true;
+            assertThat(event).isNotInstanceOf(WatchEvent.End.class);
+            if (event instanceof WatchEvent.Change(Rows rows, List<String> _)) {
+                IntStream.range(0, rows.size())
+                        .filter(row -> rows.id(row).equals("d"))
+                        .forEach(row -> {
+                            assertThat(rows.seq(row)).isGreaterThanOrEqualTo(seq);
+                            seq = rows.seq(row);
+                            words.add(
+                                    switch (rows.label(row)) {
+                                        case REJECTED -> "no";
+                                        case UNCHECKED ->
+                                            rows.probability(row) < 0.5 ? "no" : "maybe " + (int) rows.value(row);
+                                        default -> "yes " + (int) rows.value(row);
+                                    });
+                        });
+            } else if (event instanceof WatchEvent.Status status
+                    && (status.skipped() || status.complete() != complete)) {
+                complete = status.complete();
+                words.add(status.skipped() ? "skipped" : complete ? "complete" : "blind");
+            }
+        }
+    }
+
+    @Test
+    void everyServersWatchShowsEachChangeOnceAndInOrder() {
+        start(TestCluster.withThreeCopies(1, 5));
+        List<Heard> watches = cluster.running().stream()
+                .map(server -> new Heard(server, HERE))
+                .toList();
+
+        // The rounds drift through the ticks, and through the searches of the whole scope.
+        for (int round = 0; round < 20; round++) {
+            push(20, 21, 0, 22, 1, 0);
+            cluster.sim.runFor(Duration.ofMillis(1_130));
+
+            for (Heard watch : watches) {
+                assertThat(watch.words).containsExactly("yes 20", "no", "yes 22", "no", "no");
+                watch.words.clear();
+            }
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseShardSplitsMeanwhile() {
+        start(new TestCluster(2, 3));
+        Heard watch = new Heard("s1", HERE);
+        Random random = new Random(1);
+
+        for (int round = 0; round < 100; round++) {
+            int first = 3 * round;
+            cluster.await(cluster.registry()
+                    .putAll(IntStream.range(first, first + 3)
+                            .mapToObj(n -> TestCluster.sensor("n" + n, random))
+                            .toList()));
+            push(20, 0);
+            cluster.sim.runFor(Duration.ofMillis(310));
+        }
+        cluster.runSeconds(1);
+
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(4);
+        assertThat(watch.words).filteredOn("yes 20"::equals).hasSize(100);
+        assertThat(watch.words).containsOnly("yes 20", "no");
+    }
+
+    @Test
+    void aBriefClosureAndABriefFaultAreShown() {
+        start(new TestCluster(1, 1));
+        push(20);
+        Heard watch = new Heard("s0", HERE);
+
+        push(CLOSED, 21, 255, 22);
+        cluster.runSeconds(25);
+
+        assertThat(watch.words).containsExactly("no", "yes 21", "maybe 21", "yes 22");
+    }
+
+    @Test
+    void aPeakIsShownThoughItIsTooOldToMatchOrIsTheSensorsFirstReading() {
+        cluster = new TestCluster(1, 1);
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        Heard watch = new Heard("s0", HERE);
+        takenMillis = cluster.sim.nowMillis() - 7_200_000;
+
+        push(0, 20, 0);
+        cluster.runSeconds(1);
+
+        assertThat(watch.words).containsExactly("maybe 20", "no");
+    }
+
+    @Test
+    void aWatchThatBeginsLaterIsNotShownIt() {
+        start(new TestCluster(1, 1));
+        Heard earlier = new Heard("s0", HERE);
+
+        push(20, 0);
+        List<Heard> later = List.of(new Heard("s0", HERE), new Heard("s0", HERE.withThresholds(0.8, 0.1)));
+        cluster.runSeconds(2);
+
+        assertThat(earlier.words).containsExactly("yes 20", "no");
+        assertThat(later).allMatch(watch -> watch.words.isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {16, 17})
+    void pastSixteenChangesOfOneSensorOnlyItsWatchesSaySo(int changes) {
+        start(new TestCluster(1, 1));
+        cluster.await(cluster.registry().put(dock("other", 51.502)));
+        Heard watch = new Heard("s0", HERE);
+        Heard beside = new Heard("s0", HERE.withArea(new Area.Circle(51.502, -0.12, 100)));
+
+        push(IntStream.rangeClosed(0, changes)
+                .mapToDouble(n -> n % 2 == 0 ? 20 : 0)
+                .toArray());
+        cluster.runSeconds(1);
+
+        assertThat(watch.words.subList(0, 16)).filteredOn("yes 20"::equals).hasSize(8);
+        assertThat(watch.words.subList(16, watch.words.size()))
+                .isEqualTo(changes == 16 ? List.of("yes 20") : List.of("skipped", "no", "complete"));
+        assertThat(beside.words).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShardThatHasForgottenSaysSoOnlyIfAReadingMayBeMissing(boolean peaks) {
+        start(new TestCluster(5, 3));
+        cluster.await(cluster.registry().put(dock("busy", 51.51)));
+        Heard watch = new Heard("s2", HERE);
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(3);
+
+        push(peaks ? new double[] {20, 0} : new double[] {0});
+        long startMillis = cluster.sim.nowMillis() - 9_000;
+        cluster.await(cluster.registry()
+                .push(
+                        IntStream.range(0, 9_000)
+                                .mapToObj(n -> PushedReading.of("busy", n % 20, startMillis + n))
+                                .toList(),
+                        ""));
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(watch.words)
+                .isEqualTo(peaks ? List.of("blind", "skipped", "no", "complete") : List.of("blind", "no", "complete"));
+    }
+
+    @Test
+    void aWatchThatWasBrieflyBlindShowsWhatItMissed() {
+        start(new TestCluster(5, 3));
+        Heard watch = new Heard("s2", HERE);
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(3);
+
+        push(20, 0);
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(watch.words).containsExactly("blind", "yes 20", "no", "complete");
+    }
+
+    @Test
+    void aReplacedRowIsLabelledAsOfItsReading() {
+        start(new TestCluster(1, 1));
+        List<Rows> changes = new ArrayList<>();
+        var _ = cluster.node("s0").watch(HERE, "app", cluster.queryLoop("s0"), event -> {
+            if (event instanceof WatchEvent.Change change) {
+                changes.add(change.rows());
+            }
+        });
+        cluster.runSeconds(1);
+
+        push(20, 0);
+        cluster.runSeconds(1);
+
+        Rows peak = changes.getFirst();
+        assertThat(peak.label(0)).isEqualTo(Label.PREDICTED_MATCH);
+        assertThat(peak.probability(0)).isOne();
+        assertThat(peak.takenAtMillis(0)).isEqualTo(takenMillis - 10);
+        assertThat(peak.ageSeconds(0)).isBetween(10, 13);
+    }
+
+    private void start(TestCluster started) {
+        cluster = started;
+        cluster.await(cluster.registry().put(dock("d", 51.5)));
+        cluster.settle();
+        takenMillis = cluster.sim.nowMillis() - 10_001;
+        push(0);
+    }
+
+    private static Sensor dock(String id, double lat) {
+        return Sensor.of(id, TestCluster.KIND, "north", lat, -0.12).withDevice("", 0);
+    }
+
+    private List<PushedReading> readings(double... values) {
+        return DoubleStream.of(values)
+                .mapToObj(value -> new PushedReading("d", value, takenMillis += 10))
+                .toList();
+    }
+
+    private void push(double... values) {
+        cluster.await(cluster.registry().push(readings(values), ""));
+    }
+}
