@@ -10,6 +10,8 @@ way. 15 s after that, a dock is read. It measures 9, and its reply takes 0.4 s. 
 Other docks are moved, and push half a second later.
 
 Expected, as with --control (no clock is ever wrong): the first docks are unchecked or rejected, and the moved ones show their push.
+No server can tell whether the clocks were wrong before their step or after it, so a moved dock's push may instead be refused for the
+move. The next must then be shown.
 Got: verified matches with 9, and then predicted ones, also after a repeat of the push. The moved docks' pushes are acknowledged and lost.
 
 Cause: SteadyClock takes back an error of under 2 s at only 1 ms a second, so each server keeps it for 25 minutes, and the errors
@@ -78,7 +80,10 @@ with Stepped(3, "400m") as rig:
         register(rig, id, reads_per_hour=0)
         register(rig, id, lat=51.51, reads_per_hour=0)
         time.sleep(0.5)
-        print(id, "pushed 12:", push(rig, id, 12), after := row(rig, id))
+        print(id, "pushed 12:", reply := push(rig, id, 12), after := row(rig, id))
+        if not CONTROL and any("last move" in line["detail"] for line in reply["refused"]):
+            time.sleep(AHEAD)
+            print(id, "pushed 12 anew:", push(rig, id, 12), after := row(rig, id))
         wrong += [id] * (after.get("probability") is None)
     time.sleep(6)
     for id in READ:
