@@ -4,8 +4,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
+import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
 import org.harbinger.core.geo.Cells;
@@ -56,7 +59,49 @@ final class Ranking {
             start();
             return;
         }
-        Rows rows = LateMatches.answer(query, best(all));
+        if (parts.complete()) {
+            answer(parts, Set.of(), inDoubt);
+        } else {
+            findStaleCopies(parts, staleCopies -> answer(parts, staleCopies, inDoubt));
+        }
+    }
+
+    /**
+     * A replica that is not current may hold a sensor that has moved to another shard. That shard lists only its best, and may not
+     * even have been asked. So each is asked for those sensors by their ids.
+     */
+    private void findStaleCopies(Parts parts, Consumer<Set<String>> then) {
+        List<ShardPart> behind = parts.all().stream()
+                .filter(part -> part.standing() != ShardPart.Standing.CURRENT)
+                .toList();
+        Rows doubtful = new Parts(behind).rows();
+        if (doubtful.size() == 0) {
+            then.accept(Set.of());
+            return;
+        }
+        List<String> ids =
+                IntStream.range(0, doubtful.size()).mapToObj(doubtful::id).toList();
+        Round round = new Round(
+                execution,
+                found -> then.accept(new Parts(Stream.of(
+                                        parts.all(),
+                                        new Parts(found).currentOnly().all())
+                                .flatMap(List::stream)
+                                .toList())
+                        .staleCopies()));
+        Query byId = Query.of(query.kind(), query.area(), query.range(), Mode.RELIABLE);
+        for (ShardRange range : Coordinator.rangesOf(query, topology)) {
+            if (behind.stream()
+                    .noneMatch(part -> part.fromCell() <= range.fromCell() && range.toCell() <= part.toCell())) {
+                execution.fetchOnly(round, byId, range, PartRequest.NOW, ids);
+            }
+        }
+        round.done();
+    }
+
+    private void answer(Parts parts, Set<String> staleCopies, boolean inDoubt) {
+        boolean isRanked = parts.all().size() == 1 && staleCopies.isEmpty();
+        Rows rows = LateMatches.answer(query, isRanked ? parts.rows() : best(parts.rows(), staleCopies));
         execution.finish(coordinator.answer(
                 rows.counts(),
                 PartMaker.expectedMatches(rows),

@@ -19,7 +19,6 @@ import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's only replica that is left has missed a sensor's move to a shard that is well. */
 @Tag("fast")
@@ -78,9 +77,6 @@ class StaleCopyTest {
 
     /** It has been read at its new place, and does not match. So its new shard does not list it. */
     @Test
-    @ExpectedToFail(
-            value = "No row of its new shard displaces it: journal/bugs/stale-copy-hides-current.md",
-            withExceptions = AssertionError.class)
     void aTopDoesNotHaveItAtItsOldPlace() {
         cluster.runSeconds(30);
         cluster.settle();
@@ -115,6 +111,8 @@ class StaleCopyTest {
                         .withWaitMillis(0)
                         .withLimit(5));
 
+        assertThat(top.complete()).isFalse();
+        assertThat(top.rows().size()).isPositive();
         assertThat(IntStream.range(0, top.rows().size())
                         .filter(row -> top.rows().id(row).equals(old.id()))
                         .mapToObj(top.rows()::lat))
