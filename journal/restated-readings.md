@@ -33,4 +33,4 @@ A column of one byte for each sensor, or eight in a shard that has had an `as_of
 
 It is part of cluster version 9. Until then `as_of` is refused, and `UnfinalizedCluster` sends each batch a second time, dated as 0.3.0 did.
 
-A station that reopens with no usable count or time has nothing to restate, so its closure stands until it is older than `max_age_s`.
+[Readings that give no value](unusable-readings.md) tells what a line with no usable count does.

@@ -20,9 +20,11 @@
 
 **Tests.** Fourteen cases of `GatewayAsWitnessTest` that were expected to fail, and its `shouldGiveNoAgeByAGuessThatGatewaysContradict`.
 
-**Left.** Four cases there are expected to fail. In each, the cluster gets the same messages as in a case with true servers.
+**A second fix.** When the servers were over 5 s behind, only one delayed push disputed a read, and only near the read's time by the gateways. When they were far ahead, a stored sample that arrived after a push was believed.
+From cluster version 10 [each of these is a dispute](../refusing-pushes-before-a-move.md#disputes-while-the-gateways-disagree).
+
+**Left.** Three cases there are expected to fail. In each, the cluster gets the same messages as in a case with true servers.
 
 - The gateways are wrong alike. A later push under true clocks looks the same.
 - Only one gateway shows the error, or the error is over 10 minutes. Believing such gateways [was tried, and undone](../gateways-as-witnesses.md#options): a wrong gateway is far commoner than wrong servers, and blinded their sensors.
-- The servers are over 5 s behind, and a delayed push arrives more than 5 s before the read's time by the gateways. It looks like a prompt push beside gateways that are ahead. For the same reason a second delayed push is believed, and under servers that are far ahead so is a report or stored sample that arrives after a push.
 - The servers guess a time that is behind, and no gateway answers. A shorter power cut looks the same.

@@ -13,4 +13,4 @@ So a minority never moves a true clock, and a wrong one stays corrected when oth
 **Test.** Three cases of `MoveUnderSmallErrorTest` with dead servers failed before, and so did the one with seven servers.
 
 **Why no rule mends a pair.** Let one clock be 1.5 s ahead of the other, and a push be dated between their two times for a move. If the slower is true, the push is from the new place, and if the faster is, from the old one.
-The messages are the same. So it is for any gap while [the time is a guess](../agreed-time.md). The push is dropped, and its sensor stays unchecked. Two cases of `MoveUnderSmallErrorTest` show that, and are expected to fail.
+The messages are the same. So it is for any gap while [the time is a guess](../agreed-time.md). So the push cannot be taken. From cluster version 10 it is [refused with the cause](../refusing-pushes-before-a-move.md), where it was acknowledged as unchanged. Two cases of `MoveUnderSmallErrorTest` show that.

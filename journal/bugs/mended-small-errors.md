@@ -1,4 +1,4 @@
-# After small errors were mended, a read won over a later push (partly open)
+# After small errors were mended, a read won over a later push
 
 **Found** by an independent check of requests' records, on real servers.
 
@@ -10,7 +10,7 @@
 
 **Cost.** For that time, a stored sample or a report from up to 2 s after a push that differs leaves its sensor unchecked, and that leader gives gateways no time.
 
-**Open, for moves.** A move is still dated by the time that most servers keep, so a push from up to 2 s after it is dropped, and its sensor is unchecked until its next value. No fix was tried, for lack of time.
-Dating it by the wall clocks would let in samples from the former place whenever those are the wrong ones.
+**For moves.** A move is still dated by the time that most servers keep. Dating it by the wall clocks would let in samples from the former place whenever those are the wrong ones.
+So a push from up to 2 s after it is not taken. From cluster version 10 it is [refused with the cause](../refusing-pushes-before-a-move.md), and its sensor is unchecked until its next value.
 
-**Tests.** `MendedSmallErrorsTest`. Its case of a read failed before the fix, and its case of a move is expected to fail.
+**Tests.** Both cases of `MendedSmallErrorsTest` failed before their fixes.

@@ -10,9 +10,7 @@
 
 **What failed first.** Giving none to every "out of service" without a date. `StoredOutOfServiceTest` showed that a fault of unknown age must keep its 0.
 
-**What is left.** If such a refused line overtakes its closure, the station is rejected until the source's next line. To note the line's `as_of` would hide a delayed correction of the last value, and to put that value in doubt would break the rule that it goes on ageing after a refusal.
-A second stored time would do both, but there was no time to try that. `aRefusedCountMayOvertakeTheClosureThatItEnds` is an expected failure.
+**The rest, fixed later.** If such a refused line overtook its closure, the station was rejected until the source's next line. Noting the line's `as_of` seemed to need a second stored time, because the last value had to go on ageing after a refusal.
+From cluster version 10 [a refusal puts that value in doubt](../unusable-readings.md), so one time is enough. `aRefusedCountMayOvertakeTheClosureThatItEnds` now passes.
 
-**Cost.** None known.
-
-**Test.** `RestatementOrdersTest.aRefusedCountEndsAClosureAndNothingElse`, and `lab/bugs/connectors/gbfs_reopened_with_refused_count.py`.
+**Test.** `RestatementOrdersTest.aRefusedCountEndsAClosure`, and `lab/bugs/connectors/gbfs_reopened_with_refused_count.py`.
