@@ -1474,6 +1474,7 @@ components:
       properties:
         backup_mark: {type: string, description: "As `POST /v1/backups` gave it. Lost sensors that nothing names count as restored only if it shows that none was added after the backup began."}
         epoch: {type: integer, default: 0, description: "That of the basis when the restore began. After a recovery since then, the answer is a 409."}
+        lacks_sensors: {type: boolean, default: false, description: "The backup is from a rescue that lacks sensors. Answers then stay incomplete until the restore is abandoned."}
     RestoreEnd:
       type: object
       required: [missing]

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -44,6 +45,11 @@ final class BackupCommand implements Runnable {
 
     /** Gives the number of sensors saved: all that stayed registered, each as it was at some moment of the call. */
     static long save(Operator operator, Path file) {
+        return save(operator, file, UnaryOperator.identity());
+    }
+
+    /** The same, for a caller that knows the origin better than the servers do. */
+    static long save(Operator operator, Path file, UnaryOperator<BackupFile.Origin> correction) {
         Wholeness whole = Wholeness.require(operator);
         String mark = operator.call("POST", "/v1/backups", null)
                 .join()
@@ -59,13 +65,15 @@ final class BackupCommand implements Runnable {
                 basis.credentials(),
                 basis.generation(),
                 secrets.tokenHash(),
-                secrets.endedHashes());
+                secrets.endedHashes(),
+                null);
         Pages<BackupFile.Lines> pages = new Pages<>(Pages.Fetch.from(operator, "&models=true"), sensors -> {
             requireCovered(operator, catalog, sensors);
             return BackupFile.Lines.of(sensors);
         });
         try {
-            return BackupFile.write(file, new BackupFile.Head(catalog, origin), pages, whole::requireStill);
+            return BackupFile.write(
+                    file, new BackupFile.Head(catalog, correction.apply(origin)), pages, whole::requireStill);
         } catch (IOException e) {
             throw new UncheckedIOException(e.getMessage(), e);
         }

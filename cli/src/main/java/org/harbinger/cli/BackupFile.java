@@ -41,6 +41,9 @@ import tools.jackson.databind.node.ObjectNode;
 final class BackupFile {
     static final int FORMAT = 1;
 
+    /** The same but for its number, so that 0.4.0 and earlier, which would take the file for whole, refuse it. */
+    private static final int FORMAT_LACKING_SENSORS = 2;
+
     private static final int BUFFER_BYTES = 1 << 16;
     /** A server gives a request a minute to arrive, and several share a link that may be slow. */
     private static final int BATCH_CHARS = 2_000_000;
@@ -65,8 +68,21 @@ final class BackupFile {
             @Nullable String credentials,
             @Nullable String generation,
             @Nullable String tokenHash,
-            @Nullable List<String> endedHashes) {
-        static final Origin UNKNOWN = new Origin("", null, null, null, null, null, null);
+            @Nullable List<String> endedHashes,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Rescue rescue) {
+        static final Origin UNKNOWN = new Origin("", null, null, null, null, null, null, null);
+
+        /** The copies have credentials of their own, and a mark of theirs would say nothing of the real cluster. */
+        Origin ofRescue(@Nullable String foldersCredentials, Rescue facts) {
+            return new Origin(
+                    cluster, kindsWithMaxAge, "0", foldersCredentials, generation, tokenHash, endedHashes, facts);
+        }
+
+        boolean lacksSensors() {
+            return rescue != null && rescue.lacksSensors();
+        }
 
         /** What its cluster stated to clients. An older backup has only the id, which is 1 for a cluster that has none. */
         String generationOrFirst() {
@@ -86,6 +102,9 @@ final class BackupFile {
             return backupMark == null ? "0" : backupMark;
         }
     }
+
+    /** As in {@link org.harbinger.index.rescue.Rescued}. Only a file that {@code rescue} wrote has it. */
+    record Rescue(boolean lacksSensors, long seqFloor) {}
 
     /** Everything but the sensors. A kind model's id is its kind. */
     record Catalog(
@@ -171,6 +190,9 @@ final class BackupFile {
             long sensors = 0;
             try (OutputStream out = new QuickGzip(bytes)) {
                 ObjectNode first = Json.MAPPER.valueToTree(head.catalog);
+                if (head.origin.lacksSensors()) {
+                    first.put("format", FORMAT_LACKING_SENSORS);
+                }
                 out.write(Json.lines(List.of(first.set(ORIGIN, Json.MAPPER.valueToTree(head.origin)))));
                 while (pages.hasNext()) {
                     Lines page = pages.next();
@@ -220,7 +242,9 @@ final class BackupFile {
 
     private static Head parseHead(Path file, @Nullable String line) throws IOException {
         JsonNode head = Json.MAPPER.readTree(line == null ? "" : line);
-        if (head.path("format").asInt(0) != FORMAT || !PARTS.stream().allMatch(head::hasNonNull)) {
+        int format = head.path("format").asInt(0);
+        if ((format != FORMAT && format != FORMAT_LACKING_SENSORS)
+                || !PARTS.stream().allMatch(head::hasNonNull)) {
             throw new IOException(file + " is not a backup, or is from a later version of Harbinger");
         }
         if (Stream.concat(

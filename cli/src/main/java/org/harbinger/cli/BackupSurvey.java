@@ -61,6 +61,8 @@ final class BackupSurvey {
             pipeline.finish();
             written = Files.getLastModifiedTime(file).toInstant();
             check(head.catalog());
+            BackupFile.Rescue rescue = head.origin().rescue();
+            noteSeq(rescue == null ? 0 : rescue.seqFloor());
             var _ = RestoreRoutes.markOf(head.origin().markOrNone());
             var _ = RestoreRoutes.generationOf("generation", head.origin().generationOrFirst());
             head.catalog().kinds().forEach(kind -> kinds.remove(kind.name()));
@@ -104,10 +106,8 @@ final class BackupSurvey {
 
     private void note(SensorState state) {
         Sensor sensor = state.sensor();
-        long seq = state.reading() == null ? 0 : state.reading().seq();
-        Refusal.require(seq < Recoveries.MAX_SEQ, "seq", "must be under 2^52");
+        noteSeq(state.reading() == null ? 0 : state.reading().seq());
         Refusal.require(state.version() < Recoveries.MAX_SEQ, "version", "must be under 2^52");
-        highestSeq = Math.max(highestSeq, seq);
         highestVersion = Math.max(highestVersion, state.version());
         if (!sensor.gateway().isEmpty()) {
             gateways.add(sensor.gateway());
@@ -116,6 +116,11 @@ final class BackupSurvey {
         sensors++;
         end.note(state);
         arrivals.add(sensor.kind(), sensor.lat(), sensor.lon());
+    }
+
+    private void noteSeq(long seq) {
+        Refusal.require(seq < Recoveries.MAX_SEQ, "seq", "must be under 2^52");
+        highestSeq = Math.max(highestSeq, seq);
     }
 
     private static void check(BackupFile.Catalog catalog) {

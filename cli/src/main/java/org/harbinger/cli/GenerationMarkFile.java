@@ -24,10 +24,19 @@ record GenerationMarkFile(Path credentials, String server) implements Generation
 
     @Override
     public void write(ClusterGeneration reached) throws IOException {
-        PrivateFiles.write(
-                file(),
-                reached + "\nThe last generation that " + server
-                        + " was part of. Keep this when a data folder is put back.\n");
+        String text = reached + "\nThe last generation that " + server
+                + " was part of. Keep this when a data folder is put back.\n";
+        if (!Files.exists(file())) {
+            PrivateFiles.write(file(), text);
+            return;
+        }
+        // A rescue may run as root, and the server must still be able to read it.
+        WholeFile.replace(file(), out -> {
+            try (out) {
+                out.write(text.getBytes(StandardCharsets.UTF_8));
+            }
+            return 0;
+        });
     }
 
     private Path file() {

@@ -64,6 +64,7 @@ public final class Main {
             UpgradeCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            RescueCommand.class,
             CommandLine.HelpCommand.class);
 
     private Main() {}

@@ -35,12 +35,16 @@ import tools.jackson.databind.JsonNode;
                 + " No answer is complete until it has finished. It is safe to run again.",
         footer = "  harbinger restore monday.jsonl.gz")
 final class RestoreCommand implements Runnable {
+    static final String WAY_TO_COMPLETE_RESCUE =
+            "A new cluster that restores it calls no answer complete. Restore your last regular backup after it, to add the"
+                    + " sensors that it has. Then give up on the rest with: harbinger restore --abandon";
+
     private static final String CURRENT = "/v1/restores/current";
 
     @Mixin
     ClusterOptions cluster = new ClusterOptions();
 
-    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A file that `backup` wrote.")
+    @Parameters(paramLabel = "FILE", arity = "0..1", description = "A file that `backup` or `rescue` wrote.")
     @Nullable
     Path file;
 
@@ -157,7 +161,13 @@ final class RestoreCommand implements Runnable {
         if (!catalog.isOwn() && saferRules) {
             leapVersions(operator, steps);
         }
-        Map<String, Object> end = Map.of("backup_mark", survey.head.origin().markOrNone(), "epoch", basis.epoch());
+        Map<String, Object> end =
+                new TreeMap<>(Map.of("backup_mark", survey.head.origin().markOrNone(), "epoch", basis.epoch()));
+        // The cluster that the folders are from knows better what it lacks.
+        boolean leavesGaps = survey.head.origin().lacksSensors() && !catalog.isOwn();
+        if (leavesGaps) {
+            end.put("lacks_sensors", true);
+        }
         JsonNode missing = steps.run(() ->
                         operator.call("POST", CURRENT + "/end" + ofFile, end).join())
                 .path("missing");
@@ -167,6 +177,10 @@ final class RestoreCommand implements Runnable {
                     + " were here already, or were saved by a try whose reply was lost.");
         }
         steps.run(catalog::aboutKeys).forEach(System.out::println);
+        if (leavesGaps) {
+            throw new IllegalArgumentException(
+                    file + " is from a rescue that lacks sensors. " + WAY_TO_COMPLETE_RESCUE);
+        }
         if (!missing.isEmpty()) {
             throw new IllegalArgumentException(
                     missing.valueStream().map(JsonNode::asString).collect(Collectors.joining("\n")));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.GenerationMark;
 import org.harbinger.index.metadata.Settings;
+import org.harbinger.index.metadata.Topology;
 import org.harbinger.protocol.Radio;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
@@ -53,7 +55,7 @@ public final class TestCluster {
 
     public final Simulation sim;
     /** Every transmission, by sensor. */
-    public final Map<String, List<Transmission>> transmissions = new TreeMap<>();
+    public final Map<String, List<Transmission>> transmissions;
 
     /** What every sensor answers from now on. */
     public Reply reply = Reply.fresh(7);
@@ -63,7 +65,8 @@ public final class TestCluster {
 
     public Duration replyDelay = Duration.ofMillis(100);
 
-    private final Map<String, Machine> gateways = new HashMap<>();
+    private final Map<String, Machine> gateways;
+    private final int credentials;
     private final Map<String, Machine> machines = new TreeMap<>();
     private final Map<String, Host> hosts = new HashMap<>();
     private final Map<String, IndexNode> nodes = new HashMap<>();
@@ -108,6 +111,9 @@ public final class TestCluster {
     private TestCluster(Simulation sim, int servers, Settings settings, VersionRange speaks) {
         this.sim = sim;
         this.speaks = speaks;
+        this.transmissions = new TreeMap<>();
+        this.gateways = new HashMap<>();
+        this.credentials = 0;
         IntStream.range(0, Math.min(3, servers)).forEach(n -> seeds.put("s" + n, "s" + n + ":1"));
         IntStream.range(0, servers).forEach(n -> start("s" + n));
         await(node("s0").createCluster(new Founding("hash", settings.withShardSensors(SHARD_SENSORS), 2)));
@@ -116,6 +122,48 @@ public final class TestCluster {
         await(admin().putGateways(GATEWAYS.stream()
                 .map(id -> new Gateway(id, id + ":1", 1_000, false))
                 .toList()));
+    }
+
+    private TestCluster(TestCluster old, int servers) {
+        this.sim = old.sim;
+        this.speaks = ClusterVersion.SPOKEN;
+        this.transmissions = old.transmissions;
+        this.gateways = old.gateways;
+        this.radios = old.radios;
+        this.credentials = old.credentials + 1;
+        List<String> names = IntStream.range(0, servers)
+                .mapToObj(n -> "n".repeat(credentials) + n)
+                .toList();
+        names.stream().limit(3).forEach(name -> seeds.put(name, name + ":1"));
+        names.forEach(this::start);
+        Founding founding = new Founding("hash" + credentials, old.lastSettings(), 2);
+        await(node(names.getFirst()).createCluster(founding));
+        names.forEach(name -> await(node(name).ready()));
+    }
+
+    /**
+     * Creates an empty cluster of {@code n0}, {@code n1} and so on, with new credentials and a new token. It shares this one's gateways,
+     * whose radios this one still sets, and which stay with this one until they are {@linkplain #takeGateways taken}.
+     */
+    public TestCluster successor(int servers) {
+        return new TestCluster(this, servers);
+    }
+
+    /** Restarts the gateways with this cluster's credentials. */
+    public void takeGateways() {
+        for (String id : GATEWAYS) {
+            gateway(id).crash();
+            gateway(id).setCredentials(credentials);
+            startGateway(id);
+        }
+    }
+
+    private Settings lastSettings() {
+        return nodes.values().stream()
+                .map(IndexNode::topology)
+                .max(Comparator.comparingLong(Topology::version))
+                .orElseThrow()
+                .settings();
     }
 
     /** A sensor somewhere in a square of about 10 km. */
@@ -150,6 +198,7 @@ public final class TestCluster {
     private void start(String name, Map<String, String> addresses) {
         Host host = machines.computeIfAbsent(name, _ -> sim.addMachine(name, Role.SERVER, 2))
                 .boot();
+        machine(name).setCredentials(credentials);
         hosts.put(name, host);
         nodes.put(
                 name,
@@ -166,7 +215,7 @@ public final class TestCluster {
                                 .speaking(speaks)));
     }
 
-    private GenerationMark markOf(String name) {
+    public GenerationMark markOf(String name) {
         return new GenerationMark() {
             @Override
             public ClusterGeneration read() {

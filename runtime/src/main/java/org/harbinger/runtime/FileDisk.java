@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +49,7 @@ public final class FileDisk implements Disk, Closeable {
     private static final ScopedValue<Boolean> MAY_BLOCK = ScopedValue.newInstance();
 
     private final Path folder;
-    private final FileChannel lock;
+    private final @Nullable FileChannel lock;
     private final ExecutorService syncs =
             Executors.newFixedThreadPool(SYNC_THREADS, new DefaultThreadFactory("sync", true));
     private final ExecutorService writers =
@@ -57,7 +59,7 @@ public final class FileDisk implements Disk, Closeable {
         void run() throws IOException;
     }
 
-    private FileDisk(Path folder, FileChannel lock) {
+    private FileDisk(Path folder, @Nullable FileChannel lock) {
         this.folder = folder;
         this.lock = lock;
     }
@@ -69,11 +71,12 @@ public final class FileDisk implements Disk, Closeable {
         if (OPEN_FOLDERS.contains(real)) {
             throw inUse(folder);
         }
-        FileDisk disk = new FileDisk(
-                real, FileChannel.open(real.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        FileChannel lock =
+                FileChannel.open(real.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileDisk disk = new FileDisk(real, lock);
         OPEN_FOLDERS.add(real);
         try {
-            if (disk.lock.tryLock() == null) {
+            if (lock.tryLock() == null) {
                 throw inUse(folder);
             }
             disk.claimFor(clusterId);
@@ -82,6 +85,32 @@ public final class FileDisk implements Disk, Closeable {
             disk.close();
             throw failure;
         }
+    }
+
+    /** Opens a folder as it is, whichever cluster's, and keeps servers from starting on it. Fails if one runs there. */
+    public static FileDisk openStopped(Path folder) throws IOException {
+        Path real = folder.toRealPath();
+        if (OPEN_FOLDERS.contains(real)) {
+            throw inUse(folder);
+        }
+        // A shared lock needs no right to write. Without the file, no server has run on this folder where it is.
+        Path lockFile = real.resolve(LOCK_FILE);
+        FileChannel lock = Files.exists(lockFile) ? FileChannel.open(lockFile, StandardOpenOption.READ) : null;
+        FileDisk disk = new FileDisk(real, lock);
+        OPEN_FOLDERS.add(real);
+        if (lock != null && lock.tryLock(0, Long.MAX_VALUE, true) == null) {
+            disk.close();
+            throw new IOException("a server is running on the data folder " + folder + "; stop it first");
+        }
+        return disk;
+    }
+
+    /** The {@linkplain Credentials#clusterId id} of the credentials that the folder is marked for, unless that mark is missing or damaged. */
+    public Optional<String> credentialsId() throws IOException {
+        String owner = readMark(folder.resolve(CLUSTER_FILE));
+        String ownerSum = readMark(folder.resolve(CLUSTER_FILE + "-sum"));
+        return Optional.of(owner)
+                .filter(_ -> !owner.isEmpty() && (ownerSum.isEmpty() || ownerSum.equals(sumOf(owner))));
     }
 
     @Override
@@ -125,7 +154,9 @@ public final class FileDisk implements Disk, Closeable {
     public void close() throws IOException {
         writers.close();
         syncs.close();
-        lock.close();
+        if (lock != null) {
+            lock.close();
+        }
         OPEN_FOLDERS.remove(folder);
     }
 

@@ -147,6 +147,17 @@ public final class RealHost implements Host, Network, Closeable {
         return new RealHost(threads, credentials, null);
     }
 
+    /** As {@link #start}, for a host that shares its process with others, and so plans for only {@code heapBytes}. */
+    public static RealHost startSharing(int threads, Credentials credentials, Path dataFolder, long heapBytes)
+            throws IOException {
+        return new RealHost(
+                threads,
+                credentials,
+                FileDisk.open(dataFolder, credentials.clusterId()),
+                heapBytes,
+                RealHost::haltProcess);
+    }
+
     /**
      * Starts a host that shares its process with another. Its disk is in memory, and it plans for only {@code heapBytes}.
      * Halting it does not end the process, but tells {@code onHalt}, which must stop using it.

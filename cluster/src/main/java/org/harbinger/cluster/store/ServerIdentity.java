@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * a cluster that restarts needs them before any group can be read. Changes are saved in the background. Thread-safe.
  */
 public final class ServerIdentity {
-    private static final String FILE = "server";
+    static final String FILE = "server";
 
     private static final Logger LOG = LoggerFactory.getLogger(ServerIdentity.class);
     private static final String DRAFT = "server.new";

@@ -199,6 +199,12 @@ public interface Admin {
         return currentTopology().thenCompose(now -> endRestore("", backupMark, now.epoch()));
     }
 
+    /**
+     * Says, before its restore ends, that a backup is of a rescue that lacks sensors. Nothing names those, so answers stay incomplete
+     * until they are {@linkplain #markRestore given up}.
+     */
+    CompletableFuture<Void> noteMissingSensors();
+
     /** Gives the {@link org.harbinger.index.metadata.BackupMark} of a backup that lists the sensors after this call. */
     CompletableFuture<Long> beginBackup();
 

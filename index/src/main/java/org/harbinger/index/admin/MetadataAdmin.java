@@ -317,6 +317,11 @@ public final class MetadataAdmin implements Admin {
     }
 
     @Override
+    public CompletableFuture<Void> noteMissingSensors() {
+        return restores.noteMissing();
+    }
+
+    @Override
     public CompletableFuture<Long> beginBackup() {
         return restores.beginBackup();
     }

@@ -139,6 +139,21 @@ record Restores(
                 Recoveries.seqFloorAbove(highestSeq, nowMillis)));
     }
 
+    /** The loss is of no recovery here, so it begins after the last, and no row that one of those marked is part of it. */
+    CompletableFuture<Void> noteMissing() {
+        return metadata.serve(deadline -> edit(deadline, cluster -> {
+                    Repairs.Builder repairs = cluster.getRepairsBuilder();
+                    long sinceEpoch = repairs.hasLoss() ? repairs.getLoss().getSinceEpoch() : cluster.getEpoch() + 1;
+                    repairs.getLossBuilder()
+                            .setSinceEpoch(sinceEpoch)
+                            .setUnnamed(true)
+                            .clearCoveringMark()
+                            .clearAreas();
+                    return cluster.setRestoring(true);
+                }))
+                .thenCompose(announcer::announce);
+    }
+
     CompletableFuture<List<String>> end(String backup, long backupMark, long epoch) {
         RequestArrival arrival = deadline().arrival(); // The later steps run on other threads.
         return announcer

@@ -64,8 +64,11 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                 .filter(server -> replyOf(server).getMarkedGeneration() > due)
                 .sorted()
                 .findFirst()
-                .map(server -> server
-                        + " has been part of a later generation of the cluster, and is back on an older data folder");
+                .map(
+                        server -> server
+                                + (replyOf(server).getMarkedGeneration() == RescueNote.GENERATION
+                                        ? " has been rescued, so a new cluster may have taken this one's place"
+                                        : " has been part of a later generation of the cluster, and is back on an older data folder"));
     }
 
     /** A seat that has been running all along would have answered a recovery, and so rules one out. */

@@ -57,6 +57,7 @@ public final class MetadataWatch {
     private final Roster roster;
     private final Absence absence;
     private final @Nullable MarkedGeneration marked;
+    private final RescueNote rescueNote;
     private final Server self;
     private final Loop loop;
     private final RandomGenerator random;
@@ -78,6 +79,7 @@ public final class MetadataWatch {
     public MetadataWatch(
             Host host, MetadataCache metadata, Cluster cluster, Server self, @Nullable GenerationMark mark) {
         this.marked = mark == null ? null : new MarkedGeneration(host, metadata, mark);
+        this.rescueNote = new RescueNote(host, metadata);
         this.clock = host.clock();
         this.heardLeaderNanos = clock.monotonicNanos() - TIMEOUT.toNanos();
         this.metadata = metadata;
@@ -114,6 +116,7 @@ public final class MetadataWatch {
         loop.execute(this::poll);
         loop.repeat(IDLE_GAP_NANOS, this::callOnSilentServers);
         absence.start();
+        rescueNote.putAsideOnceOverruled();
         if (marked != null) {
             marked.start();
         }
@@ -180,6 +183,9 @@ public final class MetadataWatch {
     }
 
     private long markedGeneration() {
+        if (rescueNote.isPresent()) {
+            return RescueNote.GENERATION;
+        }
         return marked == null ? 0 : marked.numberIn(roster.clusterId());
     }
 

@@ -34,7 +34,8 @@ public final class MetadataWitnesses implements Witnesses {
     /** What the operator can do while the metadata waits only because of its witnesses. */
     public static final String WAY_ON =
             "Start any server that is stopped. If a recovery was forced since this cluster last"
-                    + " served, the servers that went on from it must start. If no recovery was forced, and no data folder was put"
+                    + " served, the servers that went on from it must start. If it was rescued, keep it stopped. If neither"
+                    + " happened, and no data folder was put"
                     + " back from a copy, go on without losing anything with: harbinger servers recover";
 
     private static final Logger LOG = LoggerFactory.getLogger(MetadataWitnesses.class);

@@ -24,6 +24,7 @@ public final class Machine {
     private boolean powered = true;
     private int powerCuts;
     private long poweredSinceNanos;
+    private int credentials;
     private long maxLagNanos;
     private long heapBytes = 4L << 30;
 
@@ -123,6 +124,16 @@ public final class Machine {
         if (process != null) {
             process.backgroundLoop().stalledUntilNanos = simulation.nowNanos() + length.toNanos();
         }
+    }
+
+    /** Gives it the credentials of another {@code harbinger init}. No frame passes between machines that have different ones. */
+    public void setCredentials(int number) {
+        credentials = number;
+    }
+
+    /** 0 at first. */
+    public int credentials() {
+        return credentials;
     }
 
     /** Sets the heap that the process is told that it has. */

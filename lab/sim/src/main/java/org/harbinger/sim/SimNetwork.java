@@ -127,7 +127,11 @@ public final class SimNetwork {
 
     boolean carries(Machine from, Machine to) {
         Uplink out = uplink(from);
-        return from == to || (!out.isolated && !uplink(to).isolated && !out.cutTo.get(to.id()));
+        return from == to
+                || (from.credentials() == to.credentials()
+                        && !out.isolated
+                        && !uplink(to).isolated
+                        && !out.cutTo.get(to.id()));
     }
 
     /** Puts a frame on the wire: decides whether, when and how often it arrives. */

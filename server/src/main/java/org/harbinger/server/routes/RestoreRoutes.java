@@ -169,10 +169,13 @@ public final class RestoreRoutes {
     }
 
     private Map<String, List<String>> end(Request request) {
-        Fields fields = request.fields().allowOnly(List.of("backup_mark", "epoch"));
+        Fields fields = request.fields().allowOnly(List.of("backup_mark", "epoch", "lacks_sensors"));
         long mark = markOf(fields.text("backup_mark", "0"));
         long epoch = fields.has("epoch") ? fields.wholeNumber("epoch") : 0;
         String backup = backupOf(request);
+        if (fields.flag("lacks_sensors", false)) {
+            request.write(admin::noteMissingSensors);
+        }
         return Map.of("missing", request.write(() -> admin.endRestore(backup, mark, epoch)));
     }
 
