@@ -1,11 +1,11 @@
-# `keys restore` brings back a secret that was renewed under another name (open)
+# `keys restore` brought back a secret that was renewed under another name
 
-**How it showed.** A check of [the fix for revoked keys](revoked-before-restore.md) gave a secret a name that the backup lacks, renewed it there, and ran `keys restore --all`. The ended secret worked again (P85). Revoking it holds.
+**How it showed.** A check of [the fix for revoked keys](revoked-before-restore.md) gave a secret a name that the backup lacks, renewed it there, and ran `keys restore --all`. The ended secret worked again (P85). Revoking it held.
 
-**Cause.** A renewal overwrites the key's entry, so nothing keeps the old hash, and the restore goes only by the backup's names.
+**Cause.** A renewal overwrites the key's entry, and the restore looked for the old hash only among deleted entries and the backup's names.
 
-**Fix.** None was tried, since it was found too late to test one. The metadata could keep a deleted entry for each ended hash.
+**Fix.** [No write takes a secret that has ended](../ended-secrets.md), under any name.
 
-**Cost.** None.
+**Test.** `ReplacementTest`, `EndedSecretsTest`, and `lab/bugs/recovery/renewed_secret_returns_from_older_backup.py`.
 
-**Test.** `lab/bugs/recovery/renewed_secret_returns_from_older_backup.py` is expected to fail.
+**Cost.** A cluster takes 50,000 secrets in its life.

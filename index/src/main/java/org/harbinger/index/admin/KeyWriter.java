@@ -64,7 +64,7 @@ record KeyWriter(
         return writer.edit(
                         deadline,
                         seen -> seen.key(name) != null
-                                        || EndedSecrets.in(seen).contains(key.secretHash())
+                                        || EndedSecrets.includes(key.secretHash(), seen)
                                         || wasRevokedByName(key, otherNames, seen)
                                 ? new MetadataWriter.Edit(List.of(), List.of())
                                 : edit(seen, key))

@@ -34,6 +34,10 @@ public final class EndedSecrets {
         return ended;
     }
 
+    public static boolean includes(String hash, Topology metadata) {
+        return !isInForce(hash, metadata) && known(metadata).anyMatch(hash::equals);
+    }
+
     /** Refuses a key's new secret in a cluster that knows the {@link #MOST}. */
     public static void requireRoomFor(String hash, Topology seen) {
         if (seen.keyWithHash(hash) == null && known(seen).distinct().count() >= MOST) {
@@ -50,7 +54,7 @@ public final class EndedSecrets {
                 .filter(entry -> !entry.getDeleted())
                 .flatMap(entry -> newSecretOf(entry, seen))
                 .forEach(hash -> {
-                    if (isInForce(hash, seen) || known(seen).anyMatch(hash::equals)) {
+                    if (isInForce(hash, seen) || includes(hash, seen)) {
                         throw new Refusal(
                                 Refusal.Code.CONFLICT,
                                 isInForce(hash, seen)

@@ -87,6 +87,8 @@ class ReturningClusterTest {
                 .filteredOn(Gateway::paused)
                 .extracting(Gateway::id)
                 .containsExactly("north");
+        assertThat(old.await(next.admin().status()).problems())
+                .anyMatch(problem -> problem.what().endsWith("paused, so no sensor is read there: north."));
         Refusal refusal = old.refusal(next.admin().putGateways(List.of(NORTH)));
         assertThat(refusal.code()).isEqualTo(Refusal.Code.CONFLICT);
         assertThat(refusal).hasMessageEndingWith("No answer came from: north");
