@@ -30,6 +30,6 @@ with Lone() as rig:
         rig.must("PUT", "/v1/sensors/d", THERE)
     run(rig, "restore", "b.gz", "--old-cluster-stopped")
     rig.must("PUT", "/v1/sensors/d", THERE)
-    load(rig, "/v1/readings", push)
+    print("Its repeat:", rig.must("POST", "/v1/readings", push))  # It may be refused, as from before the move.
     row = search(rig)["d"]
     verdict([f"the dock is {row}, on a count from 5 km away"] if row[2] == 12 else [])
