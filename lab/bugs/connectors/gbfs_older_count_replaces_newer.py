@@ -43,5 +43,5 @@ with OneServer() as rig:
     verdict(
         after["reading"]["value"] != 0,
         f"the reading is {after['reading']['value']} bikes, {after['label']}, with age_s "
-        f"{after['age_s']}; the report of 12 bikes is {time.time() - older['last_reported']:.0f} s old",
+        f"{after.get('age_s')}; the report of 12 bikes is {time.time() - older['last_reported']:.0f} s old",
     )
