@@ -115,8 +115,10 @@ class OperatorCommandsTest {
         try (OneServer other = new OneServer(folder.resolve("other"))) {
             String url = environment.put("HARBINGER_URL", other.url);
             environment.put("HARBINGER_TOKEN", other.token);
-            run(0, "restore pushed.gz");
-            run(0, "keys restore pushed.gz bridge");
+            assertThat(run(0, "restore pushed.gz")).contains("harbinger keys put bridge --push feed");
+            assertThat(run(1, "keys restore pushed.gz bridge")).contains("never restored");
+            assertThat(run(0, "keys")).doesNotContain("bridge");
+            run(0, "keys put bridge --push feed");
             assertThat(run(0, "keys")).containsPattern("bridge +0\\.0 +feed");
             assertThat(other.operator.sensor("p2").join().reading().value()).isEqualTo(1);
             environment.put("HARBINGER_URL", url);

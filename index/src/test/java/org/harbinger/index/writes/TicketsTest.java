@@ -298,6 +298,7 @@ class TicketsTest {
     /** Resuming a gateway that a restore paused spends every budget, which a refused request must not do. */
     @Test
     void shouldSpendNoBudgetForAResumeThatIsRefused() {
+        cluster.startGateway("spare");
         Gateway running = new Gateway("spare", "spare:1", 10, false);
         Write resume = node -> node.admin().putGateways(List.of(running));
         Write pause = node -> node.admin().putGateways(List.of(new Gateway("spare", "spare:1", 10, true)));
