@@ -15,7 +15,7 @@ class SilentMetadataLeaderTest {
     void shouldRevokeAKeyOnEveryRunningServerWithinASecond(int millisIntoPoll) {
         TestCluster cluster = new TestCluster(1, 7);
         String leader = cluster.settle().groups().getFirst().leader();
-        cluster.await(cluster.admin().putKey(new ApiKey("app", "hash", 5)));
+        cluster.await(cluster.admin().putKey(new ApiKey("app", "hash of app", 5)));
         cluster.sim.runFor(Duration.ofMillis(200 + millisIntoPoll));
         List<String> others =
                 cluster.running().stream().filter(one -> !one.equals(leader)).toList();

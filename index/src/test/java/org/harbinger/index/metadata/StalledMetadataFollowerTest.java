@@ -21,7 +21,7 @@ class StalledMetadataFollowerTest {
     @BeforeEach
     void giveOutAKey() {
         GroupStatus metadata = cluster.settle().groups().getFirst();
-        cluster.await(cluster.admin().putKey(new ApiKey("app", "hash", 5)));
+        cluster.await(cluster.admin().putKey(new ApiKey("app", "hash of app", 5)));
         cluster.runSeconds(1);
         leader = metadata.leader();
         follower = metadata.members().stream()
@@ -135,7 +135,7 @@ class StalledMetadataFollowerTest {
 
     private static void assertRevocationIsNotHidden(TestCluster busy, String stalled) {
         busy.settle();
-        busy.await(busy.admin().putKey(new ApiKey("app", "hash", 5)));
+        busy.await(busy.admin().putKey(new ApiKey("app", "hash of app", 5)));
         busy.machine(stalled).stallLastLoop(Duration.ofSeconds(8));
         busy.runSeconds(1);
 

@@ -83,8 +83,7 @@ class ReleasedClusterTest {
                 () -> node.registry().change("d1", _ -> silent),
                 () -> node.registry().put(silent),
                 () -> node.admin().putGateways(List.of(Gateway.pushOnly("lora"))),
-                () -> node.admin().putKey(new ApiKey("feed", "hash of one", 0, "north")),
-                () -> node.admin().restoreKey(new ApiKey("restored", "hash of another", 0, "north"), List.of()));
+                () -> node.admin().putKey(new ApiKey("feed", "hash of one", 0, "north")));
 
         for (Supplier<CompletableFuture<?>> request : requests) {
             assertThatThrownBy(() -> site.await(request.get())).hasMessageContaining("harbinger upgrade finalize");

@@ -197,8 +197,9 @@ class ArrivalOrderTest {
                     ? woken.admin().deleteKey("app")
                     : woken.registry().delete(DOCK.id());
             cluster.await(remove.get());
+            // Each has its own secret, since one that had ended would be refused however the writes were ordered.
             CompletableFuture<?> earlier = toTheMetadata
-                    ? node.admin().putKey(new ApiKey("app", "secret", 1))
+                    ? node.admin().putKey(new ApiKey("app", "secret" + moment, 1))
                     : node.registry().put(DOCK);
             cluster.sim.runFor(Duration.ofNanos(200_000L * moment));
             slow.pauseAtNextSend();

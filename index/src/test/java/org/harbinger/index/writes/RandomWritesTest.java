@@ -53,6 +53,7 @@ class RandomWritesTest {
     private TestCluster cluster;
     private Random random;
     private List<Sensor> others;
+    private int secrets;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -225,10 +226,13 @@ class RandomWritesTest {
                 : node -> promising(node.admin().deleteKind("noise"), Optional.empty());
     }
 
+    /** A put keeps the secret or makes a new one. One that had ended would be refused however the writes were ordered. */
     private Write anyKey() {
-        ApiKey key = new ApiKey("app", "hash" + random.nextInt(2), 10);
+        boolean keepsSecret = random.nextInt(2) == 0;
+        Function<Optional<ApiKey>, ApiKey> change =
+                old -> old.filter(_ -> keepsSecret).orElseGet(() -> new ApiKey("app", "hash" + secrets++, 10));
         return random.nextBoolean()
-                ? node -> promising(node.admin().putKey(key), Optional.of(key))
+                ? node -> promising(node.admin().changeKey("app", false, change), key -> Optional.of(key))
                 : node -> promising(node.admin().deleteKey("app"), Optional.empty());
     }
 

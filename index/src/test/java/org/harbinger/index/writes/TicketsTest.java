@@ -74,7 +74,7 @@ class TicketsTest {
                         node -> node.admin().deleteKind("noise"),
                         node -> node.admin().putKind(NOISE)),
                 new Pair(
-                        node -> node.admin().putKey(new ApiKey("app", "hash", 1)),
+                        node -> node.admin().putKey(new ApiKey("app", "hash of app", 1)),
                         node -> node.admin().deleteKey("app")),
                 new Pair(
                         node -> node.admin().changeSettings(old -> old.withShardSensors(99)),
