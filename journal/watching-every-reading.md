@@ -30,6 +30,11 @@ If a trail does not reach back, the sensor's numbers decide. The watch says `ski
 **The label.** The true probability at that moment would need a forecast for every watched range at every reading. So a replaced reading is labelled as of when it was taken, with 1 or 0.
 Calling every such row `unchecked` was the other choice. An app that alerts only on matches would have missed the peak, and a trough would have cleared no alert.
 
+## What failed
+
+The first version passed its own tests, and broke promise 5 in most of the first twelve seeds of the burn with watches. A client that changed servers got an incomplete snapshot, and then a replay from before its request, which was older than what its last server had shown.
+A replayed reading is safe only if it was still the newest at some moment after the watch began. So a watch takes part in replays only after one search in which every shard was current and named its entry. Until then it is told `skipped`.
+
 ## Cost
 
 - Each push, answer and report allocates a note on every replica. A shard keeps up to 8,192, about a megabyte, which the heap guard does not count. They are dropped at the first entry after 15 s. The CPU was not measured.

@@ -57,9 +57,10 @@ public final class IncrementalSearch {
      * @param answer it has no pages. If its counts exceed the limit on rows, some rows are left out.
      * @param isWhole whether it has the whole scope. Otherwise it has the sensors that were written to, and no sensor has
      *     entered or left the scope.
+     * @param isSettled whether every shard was current, hid no reading and named its entry. Later trails then begin at this search.
      * @param trails one for each shard that is current
      */
-    public record Result(Answer answer, boolean isWhole, Bookmark bookmark, List<Trail> trails) {}
+    public record Result(Answer answer, boolean isWhole, boolean isSettled, Bookmark bookmark, List<Trail> trails) {}
 
     private final Coordinator coordinator;
 
@@ -184,7 +185,9 @@ public final class IncrementalSearch {
                         .setToCell(part.toCell())
                         .build());
             }
-            return new Result(answer, isWhole, new Bookmark(topology, ranges, entries, further), trails);
+            boolean isSettled =
+                    answer.complete() && lastParts.stream().allMatch(part -> part.entry() != RecentWrites.NO_ENTRY);
+            return new Result(answer, isWhole, isSettled, new Bookmark(topology, ranges, entries, further), trails);
         }
 
         /** Null if a shard has split, or names no entry because it is newly built or has a reading in doubt. */

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.KnownRows;
 import org.harbinger.api.Label;
@@ -68,9 +69,15 @@ final class Replay {
         return steps;
     }
 
-    /** Whether a reading in a watch's area may have changed a label, and is in no step. */
+    /** Whether a reading in a watch's area may have changed a label, and is not shown to it. */
     boolean hasSkipped(Watch watch) {
-        return skippedAnywhere || skipped.stream().anyMatch(place -> watch.contains(place.lat(), place.lon()));
+        return skippedAnywhere
+                || skipped.stream().anyMatch(place -> watch.contains(place.lat(), place.lon()))
+                || (!watch.takesReplays() && !steps.isEmpty() && hasAnyOf(watch, steps.getFirst()));
+    }
+
+    private static boolean hasAnyOf(Watch watch, Rows rows) {
+        return IntStream.range(0, rows.size()).anyMatch(row -> watch.contains(rows.lat(row), rows.lon(row)));
     }
 
     private boolean isInAny(List<Trail> trails, int row) {
@@ -84,7 +91,8 @@ final class Replay {
         Label label = sent == null ? null : sent.label();
         long oldestSeq = found.seq(row);
         int step = 0;
-        for (SensorTrail trail : own) {
+        // A partial trail may begin before the last search, so only a number that was sent shows where to pick it up.
+        for (SensorTrail trail : isWhole || sentSeq > 0 ? own : List.<SensorTrail>of()) {
             oldestSeq = Math.min(oldestSeq, trail.getRows(0).getSeq());
             for (int i = 0; i < trail.getRowsCount(); i++) {
                 PastRow past = trail.getRows(i);

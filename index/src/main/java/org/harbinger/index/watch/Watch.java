@@ -40,8 +40,9 @@ final class Watch {
     private @Nullable Shape shape;
 
     /**
-     * What it has sent, if its snapshot came from an incomplete search. That may differ from what the group remembers of the
-     * missing parts, so it is compared by itself until a search is complete.
+     * What it has sent, if its snapshot came from a search that was not settled. That may differ from what the group remembers of the
+     * missing parts, so it is compared by itself until a search is. Nor does it take part in a {@link Replay}, whose readings may be
+     * from before its request, and so older than its app has seen.
      */
     private @Nullable KnownRows sentApart;
 
@@ -116,12 +117,12 @@ final class Watch {
     }
 
     /** Starts it from the whole scope of its group, which is {@code wider} than its own or the same. */
-    WatchEvent.Snapshot snapshot(Answer whole, boolean wider) {
+    WatchEvent.Snapshot snapshot(Answer whole, boolean isSettled, boolean wider) {
         shape = wider ? Shape.of(query.area()) : null;
         Rows own = ownRows(whole.rows());
         counts = own.counts();
         saidMissing = ownPartsOf(whole.missing());
-        sentApart = whole.complete() ? null : new KnownRows(own);
+        sentApart = isSettled ? null : new KnownRows(own);
         double expectedMatches = IntStream.range(0, own.size())
                 .mapToDouble(own::probability)
                 .filter(chance -> chance > 0)
@@ -132,26 +133,25 @@ final class Watch {
     }
 
     /** Its own part of the differences that its group has just found, or null if it has none. */
-    WatchEvent.@Nullable Change change(Answer found, List<Difference> differences) {
+    WatchEvent.@Nullable Change change(Answer found, boolean isSettled, List<Difference> differences) {
         boolean blind = !ownPartsOf(found.missing()).isEmpty();
         KnownRows apart = sentApart;
         if (apart == null) {
             return change(found.rows(), differences, blind);
         }
-        // After an incomplete search, a group fetches its whole scope until one is complete.
-        sentApart = found.complete() ? null : apart;
+        // After a search that was not settled, a group fetches its whole scope until one is.
+        sentApart = isSettled ? null : apart;
         Rows own = ownRows(found.rows());
         return change(own, apart.replace(own, found.missing()), blind);
     }
 
     /** Its own part of one step of a {@link Replay}, or null if it has none. No sensor leaves in that. */
     WatchEvent.@Nullable Change pastChange(Rows step, List<Difference> differences) {
-        KnownRows apart = sentApart;
-        if (apart == null) {
-            return change(step, differences, true);
-        }
-        Rows own = ownRows(step);
-        return change(own, apart.update(own, List.of()), true);
+        return takesReplays() ? change(step, differences, true) : null;
+    }
+
+    boolean takesReplays() {
+        return sentApart == null;
     }
 
     /** Says that it may have skipped a change. Its next status follows at once. */

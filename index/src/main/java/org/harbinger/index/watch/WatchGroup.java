@@ -221,11 +221,11 @@ final class WatchGroup {
         if (!members.isEmpty()) {
             replay(new Replay(known, found.rows(), result.trails()));
         }
-        sendChanges(found, result.isWhole());
+        sendChanges(found, result.isWhole(), result.isSettled());
         if (result.isWhole()) {
             wholeIsDue = false;
             members.removeIf(Watch::isOver);
-            admit(joining, found);
+            admit(joining, found, result.isSettled());
             demand.review(members, found, begunNanos);
         }
         SpareRows.giveBack(found.rows());
@@ -257,14 +257,14 @@ final class WatchGroup {
         }
     }
 
-    private void sendChanges(Answer found, boolean isWhole) {
+    private void sendChanges(Answer found, boolean isWhole, boolean isSettled) {
         List<Difference> differences =
                 isWhole ? known.replace(found.rows(), missing) : known.update(found.rows(), List.of());
         if (differences.isEmpty() && !isWhole) {
             return;
         }
         for (Watch watch : members) {
-            WatchEvent.Change change = watch.isOver() ? null : watch.change(found, differences);
+            WatchEvent.Change change = watch.isOver() ? null : watch.change(found, isSettled, differences);
             if (change != null && watch.sensors() > watch.query().limit()) {
                 lane.end(watch, WatchLimits.tooMany(watch.query()));
             } else if (change != null) {
@@ -274,7 +274,7 @@ final class WatchGroup {
     }
 
     /** If memory is short, watches that have begun keep theirs, and new ones are refused. */
-    private void admit(List<Watch> joining, Answer whole) {
+    private void admit(List<Watch> joining, Answer whole, boolean isSettled) {
         long moreBytes =
                 known.heapBytes() + members.stream().mapToLong(Watch::heapBytes).sum() - memory.bytes();
         boolean hasRoom = memory.add(moreBytes);
@@ -283,7 +283,7 @@ final class WatchGroup {
             wholeIsDue = !joining.isEmpty(); // That search leaves out the areas of those that are refused.
         }
         for (Watch watch : joining) {
-            WatchEvent.Snapshot snapshot = watch.snapshot(whole, key.isSquare());
+            WatchEvent.Snapshot snapshot = watch.snapshot(whole, isSettled, key.isSquare());
             Refusal refusal = WatchLimits.refusalOf(watch.query(), watch.sensors(), whole.kindMaxAgeSeconds());
             if (refusal == null && hasRoom && memory.add(watch.heapBytes())) {
                 members.add(watch);

@@ -201,6 +201,23 @@ class BriefChangesTest {
         assertThat(watch.words).containsExactly("blind", "yes 20", "no", "complete");
     }
 
+    /** Its app may have seen the later reading on another server. */
+    @Test
+    void aWatchThatBeginsBlindIsShownNothingFromBeforeItsRequest() {
+        start(new TestCluster(5, 3));
+        Heard earlier = new Heard("s2", HERE);
+        cluster.sim.network().isolate(cluster.machine("s2"));
+        cluster.runSeconds(3);
+        push(20, 0);
+        Heard watch = new Heard("s2", HERE);
+
+        cluster.sim.network().heal();
+        cluster.runSeconds(10);
+
+        assertThat(earlier.words).contains("yes 20");
+        assertThat(watch.words).doesNotContain("yes 20").containsSubsequence("skipped", "no", "complete");
+    }
+
     @Test
     void aReplacedRowIsLabelledAsOfItsReading() {
         start(new TestCluster(1, 1));
