@@ -2,6 +2,7 @@ package org.harbinger.index.rescue;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.ClusterConfig;
 import org.harbinger.index.IndexNode;
@@ -60,10 +62,12 @@ public final class Rescue {
 
     private final List<StoppedServer> servers;
     private final Aim aim;
+    private final List<String> damage;
     private final Map<String, IndexNode> copies = new TreeMap<>();
     private final Host host;
 
-    private Rescue(List<StoppedServer> servers, Aim aim, Host host) {
+    private Rescue(List<StoppedServer> servers, Aim aim, List<String> damage, Host host) {
+        this.damage = damage;
         this.servers = servers;
         this.aim = aim;
         this.host = host;
@@ -85,17 +89,19 @@ public final class Rescue {
             throws IOException {
         requireOneCluster(servers);
         Enclosure enclosure = new Enclosure();
+        List<String> damage = new ArrayList<>();
         Map<String, Host> enclosed = new TreeMap<>();
         Map<String, String> addresses = new TreeMap<>();
         servers.forEach(server -> addresses.putAll(server.owner().addresses()));
         for (StoppedServer server : servers) {
             Host copy = enclosure.enclose(server.name(), hosts.apply(server.name()));
-            server.copyTo(copy.disk());
+            damage.addAll(server.copyTo(copy.disk()));
             enclosed.put(server.name(), copy);
             String own = server.owner().holder().address();
             addresses.put(server.name(), own.isEmpty() ? addresses.getOrDefault(server.name(), "unknown:1") : own);
         }
-        Rescue rescue = new Rescue(servers, aim, enclosed.values().iterator().next());
+        Rescue rescue =
+                new Rescue(servers, aim, damage, enclosed.values().iterator().next());
         enclosed.forEach((name, copy) -> rescue.copies.put(
                 name,
                 IndexNode.start(
@@ -166,7 +172,10 @@ public final class Rescue {
                 .filter(server -> holders.contains(server.name()) && server.isPresentFolder(found))
                 .map(StoppedServer::name)
                 .toList();
-        int size = latest.servers().size();
+        // An empty replacement that could not join the real cluster has joined the copies.
+        long size = latest.serverNames().stream()
+                .filter(name -> found.server(name) != null || !copies.containsKey(name))
+                .count();
         int needed = size < SPARES_A_HOLDER ? 1 : 2;
         if (given.size() < needed) {
             throw new Refusal(
@@ -188,7 +197,11 @@ public final class Rescue {
                     if (aim == Aim.REPLACE_CLUSTER) {
                         requireEnoughHolders(found, recovered);
                     }
-                    Rescued rescued = new Rescued(name, node, recovered, report);
+                    Rescued rescued = new Rescued(
+                            name,
+                            node,
+                            recovered,
+                            Stream.concat(damage.stream(), report.stream()).toList());
                     return rescued.lacksSensors()
                             ? node.admin().markRestore(false).thenApply(_ -> rescued)
                             : CompletableFuture.completedFuture(rescued);

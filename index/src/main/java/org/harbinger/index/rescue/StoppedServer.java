@@ -3,7 +3,10 @@ package org.harbinger.index.rescue;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.store.FolderOwner;
@@ -21,6 +24,8 @@ import org.harbinger.runtime.Disk;
  * @param marks the server's marks that are at hand, which get the note too
  */
 public record StoppedServer(String title, Disk folder, FolderOwner owner, List<GenerationMark> marks) {
+    private static final int BUFFER_BYTES = 1 << 16;
+
     /** Refuses a folder that is no server's. */
     public static StoppedServer of(String title, Disk folder) throws IOException {
         FolderOwner owner = FolderOwner.of(folder)
@@ -61,23 +66,43 @@ public record StoppedServer(String title, Disk folder, FolderOwner owner, List<G
                         || owner.holder().outranks(listed.holder()));
     }
 
-    /** Whether a copy needs the file. Those that a recovery set aside are of another history. */
+    /** Whether a copy needs the file. Those that a recovery set aside are of another history, and no backup has the audit. */
     public static boolean isCopied(String file) {
-        return !file.startsWith(RescueNote.FILE) && !file.startsWith("written-off-");
+        return !file.startsWith(RescueNote.FILE) && !file.startsWith("written-off-") && !file.startsWith("audit-");
     }
 
-    /** Syncs nothing, since no copy outlives its process. */
-    void copyTo(Disk empty) throws IOException {
+    /** Syncs nothing, since no copy outlives its process. Gives a line about each file that could not be read to its end. */
+    List<String> copyTo(Disk empty) throws IOException {
+        List<String> lines = new ArrayList<>();
         for (String file : folder.list()) {
             if (isCopied(file)) {
-                try (InputStream in = folder.read(file);
-                        AppendFile out = empty.append(file)) {
-                    in.transferTo(out);
+                try (AppendFile out = empty.append(file)) {
+                    copy(file, out).ifPresent(lines::add);
                 } catch (IOException failure) {
-                    throw new IOException(
-                            "cannot copy " + file + " from " + title + ": " + failure.getMessage(), failure);
+                    throw new IOException("cannot copy " + file + " from " + title + ": " + failure, failure);
                 }
             }
+        }
+        return lines;
+    }
+
+    /** A file that a failing disk cuts short is damaged, and the copy finds that out as its server would. */
+    private Optional<String> copy(String file, AppendFile out) throws IOException {
+        byte[] buffer = new byte[BUFFER_BYTES];
+        boolean writing = false;
+        try (InputStream in = folder.read(file)) {
+            for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
+                writing = true;
+                out.write(buffer, 0, length);
+                writing = false;
+            }
+            return Optional.empty();
+        } catch (IOException failure) {
+            if (writing || failure instanceof AccessDeniedException) {
+                throw failure;
+            }
+            return Optional.of(
+                    file + " in " + title + " cannot be read (" + failure.getMessage() + "), and counts as damaged.");
         }
     }
 }

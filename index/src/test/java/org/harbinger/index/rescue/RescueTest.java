@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RescueTest {
     private TestCluster cluster;
@@ -224,6 +225,34 @@ class RescueTest {
         assertThat(next.running()).allMatch(server -> next.completeIds(server).isEmpty());
         next.await(next.admin().markRestore(false));
         next.assertHolds(file.sensors());
+    }
+
+    @Test
+    void shouldNotCountReplacementsThatNeverJoinedAmongTheServers() {
+        loseAllOf(new TestCluster(10, 3));
+        List.of("s0", "s3", "s4").forEach(cluster::start);
+        cluster.runSeconds(20);
+
+        assertThat(Rescues.rescue(cluster, List.of("s0", "s3", "s4")).sensors())
+                .containsExactlyInAnyOrderElementsOf(sensors);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-", "snapshot-", "synced-", "map.cache"})
+    void shouldGoOnPastAFileThatCannotBeReadAndHideNoLoss(String prefix) {
+        loseAllOf(new TestCluster(11, 3));
+        assertThat(cluster.machine("s0").disk().makeUnreadable(prefix)).isPresent();
+
+        Rescues.File withAnother = Rescues.rescue(cluster, List.of("s0", "s1"));
+        CompletableFuture<Rescues.File> alone = Rescues.start(cluster, List.of("s0"), Aim.REPLACE_CLUSTER);
+
+        assertThat(withAnother.report().getFirst()).startsWith(prefix).contains("cannot be read");
+        assertThat(withAnother.sensors()).containsExactlyInAnyOrderElementsOf(sensors);
+        if (cluster.await(alone.handle((_, failure) -> failure != null))) {
+            assertThat(cluster.refusal(alone)).hasMessageContaining("no replica of the metadata");
+        } else if (!alone.join().lacksSensors()) {
+            assertThat(alone.join().sensors()).containsExactlyInAnyOrderElementsOf(sensors);
+        }
     }
 
     @Test
