@@ -19,6 +19,7 @@ VERDICTS = {0: "holds", 1: "BROKEN", 2: "SET-UP FAILED"}
 HERE = pathlib.Path(__file__).resolve().parent
 OLD_RELEASES = {
     "failed_finalize_takes_effect": "a22198db",
+    "armed_devices_through_upgrade": "3c08a826",
     "old_export_drops_device": "a22198db",
     "move_under_old_release_keeps_samples": "aa481e6",
     "restore_wipes_readings_after_upgrade": "aa481e6",
@@ -31,7 +32,6 @@ OLD_RELEASES = {
     "replaced_token_takes_upgraded_cluster": "6146ec24",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",
     "closed_dock_matches_after_restore_before_finalize": "6146ec24",
-    "restore_before_finalize_forgets_arm": "6146ec24",
     "upgrade_leaves_replicas_apart": "47b4fe5",
 }
 

@@ -261,6 +261,17 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Removal"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sensors/{id}/read-cap:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    delete:
+      operationId: clearReadCap
+      tags: [Sensors]
+      summary: Give a sensor that an earlier release may have armed its whole budget back
+      description: Restart its device first, so that it forgets its arms.
+      parameters: [{$ref: "#/components/parameters/ticket"}, {$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/ifNoneMatch"}]
+      responses:
+        "200": {description: OK, headers: {ETag: {$ref: "#/components/headers/ETag"}}, content: {application/json: {schema: {$ref: "#/components/schemas/Written"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sensors/{id}/contacts:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -1001,7 +1012,7 @@ components:
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
+        reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
         attributes: {$ref: "#/components/schemas/Attributes", description: "These replace all of the sensor's attributes"}
         attribute_changes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
@@ -1017,7 +1028,7 @@ components:
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
+        reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: [string, integer], description: "Names a battery that several sensors share; empty for none. A write is refused with 409 if their reads_per_hour, with those given up in the past hour, would add up to over 30. It cannot go with reports."}
         name: {type: string}
         attributes: {$ref: "#/components/schemas/Attributes", description: "These are merged into the sensor's attributes. An empty value removes its key."}
@@ -1035,23 +1046,24 @@ components:
         reads_per_hour: {type: integer, minimum: 0, maximum: 30}
         paused: {type: boolean}
         out_of_service: {type: boolean, description: "It matches nothing, and is not read"}
-        reports: {type: boolean, description: "The sensor can be armed, which means asked to report when its value crosses a threshold"}
+        reports: {type: boolean, deprecated: true, description: "Releases up to 0.4.0 could ask such a sensor to report by itself, which is called arming it. Turning it on is refused, and finalizing the upgrade turns it off."}
         device: {type: string, description: "Only if it shares a battery with other sensors"}
         attributes: {$ref: "#/components/schemas/Attributes"}
         version: {type: integer, format: int64}
         reading: {anyOf: [{$ref: "#/components/schemas/Reading"}, {type: "null"}]}
         reads_left: {type: integer, description: "Contacts that its budget allows right now"}
-        budget_pending: {type: boolean, description: "Only if true: reads_per_hour was lowered, and the sensor has yet to confirm that its arm for the old budget has ended. Until then its own reports may exceed the new one."}
+        budget_pending: {type: boolean, description: "Only if true, and only until an upgrade from 0.4.0 is finalized: reads_per_hour was lowered, and the sensor has yet to confirm that its arm for the old budget has ended. Until then its own reports may exceed the new one."}
         misses: {type: integer, description: "Unanswered contacts in a row"}
         stuck: {type: boolean, description: "It has kept to one value far longer than its habits allow, and is unchecked in answers"}
         liabilities:
           type: object
-          description: What earlier requests to report (arms) still cost its budget. It is absent if there is nothing. A restore keeps it.
+          description: What the arms of releases up to 0.4.0 still cost its budget. It is absent if there is nothing. A restore keeps it. Once the upgrade is finalized, only read_cap and debt_s are set.
           properties:
+            read_cap: {type: [integer, "null"], description: "The most reads an hour, which leaves room for the reports of an arm that it may hold"}
             arm_budget: {type: integer, description: "The greater budget for which an arm that it may still hold was made, or 0"}
             abandoned_arms: {type: integer, description: "Arms that could not be cancelled"}
             offender: {type: boolean, description: "It has broken an arm, and gets no other"}
-            debt_s: {type: integer, description: "How long until its budget is whole again, if it has had to pay for an arm"}
+            debt_s: {type: integer, description: "How long until its budget is whole again, if that is longer than a restore would assume"}
             arm_endpoint: {type: [string, "null"], description: "A hash of the address, port and token under which its gateway arms it"}
             arm_boot: {type: [string, "null"], description: "The run of its gateway that sent an arm for which no such hash is known"}
         moved_at: {type: string, format: date-time, description: "No sample or history up to this time counts. It is there if the sensor has changed its place or kind, and a restore keeps it. A sensor that is first registered after a restore or a recovery has the time of that, until its first reading."}
@@ -1098,8 +1110,8 @@ components:
       required: [contacts, complete, armed]
       properties:
         contacts: {type: array, items: {$ref: "#/components/schemas/Contact"}, description: "Oldest first. One stays listed for an hour after its outcome."}
-        complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, the sensor's shard did not answer, or it was armed"}
-        armed: {type: boolean, description: "It may have held an arm within the hour, if only an abandoned one. A report is then listed once however often it was sent, and not at all if it was lost or overtaken."}
+        complete: {type: boolean, description: "False if some may be missing: records may have been lost, restarts leave a record's age in doubt, the sensor's shard did not answer, or it may be armed"}
+        armed: {type: boolean, description: "It may hold an arm from an earlier release, whose reports are not listed."}
     Contact:
       type: object
       required: [seq, at, gateway, purpose, app, result, value]

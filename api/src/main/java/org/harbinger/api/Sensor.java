@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param readsPerHour its budget: the most contacts in any hour. With 0, all that is known of it is what is pushed.
  * @param paused whether it is left alone; it stays in answers, by forecast
  * @param outOfService whether it is left alone and matches nothing
- * @param reports whether it can be armed, to report when its value crosses an edge
+ * @param reports whether a release up to 0.4.0 was allowed to arm it. It can no longer be turned on, and is off from cluster version 10.
  * @param attributes short texts that searches can return and filter by, within the limits of {@link Attributes}
  * @param device names the battery that it shares with other sensors, whose budgets may add up to 30 at most; empty if it shares none
  */
@@ -71,7 +71,7 @@ public record Sensor(
         this(id, kind, gateway, lat, lon, name, capacity, readsPerHour, paused, outOfService, reports, attributes, "");
     }
 
-    /** A sensor that is in service and cannot be armed. */
+    /** A sensor that is in service. */
     public Sensor(
             String id,
             String kind,
@@ -89,12 +89,6 @@ public record Sensor(
         return new Sensor(id, kind, gateway, lat, lon, "", 0, MAX_READS_PER_HOUR, false);
     }
 
-    /**
-     * Lets the sensor be armed. With the lab's firmware on every device, a city made 1.28 contacts a sensor-hour, and
-     * had 98% of jumps right within 10 s. With stock CoAP it made 3.31, against 3.51 with no arms. Off by default,
-     * since a device that does not keep to its arm can pass its budget or hide a change. Turn it on for a device that
-     * is known to keep to one. See journal/armed-reads.md, and docs/results/contacts.md for these figures.
-     */
     public Sensor withReports(boolean canReport) {
         return new Sensor(
                 id,

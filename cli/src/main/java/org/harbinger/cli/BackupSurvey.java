@@ -43,6 +43,8 @@ final class BackupSurvey {
     final Set<String> gateways = new HashSet<>();
 
     private final Set<String> kinds = new TreeSet<>();
+    final BackupArms arms = new BackupArms();
+
     private final BackupEnd end = new BackupEnd();
     private final Instant written;
     private long sensors;
@@ -115,6 +117,7 @@ final class BackupSurvey {
         kinds.add(sensor.kind());
         sensors++;
         end.note(state);
+        arms.note(state);
         arrivals.add(sensor.kind(), sensor.lat(), sensor.lon());
     }
 

@@ -140,6 +140,7 @@ final class RestoreCommand implements Runnable {
         int version =
                 steps.run(() -> operator.status().join().path("cluster_version").asInt());
         boolean saferRules = version >= ClusterVersion.SAFER_RULES.number();
+        boolean caps = !catalog.isOwn() && version >= ClusterVersion.RELEASE_0_5.number();
         if (!catalog.isOwn() && saferRules) {
             highest.put("highest_version", survey.highestVersion());
             highest.put("takes_over", oldClusterStopped);
@@ -153,11 +154,10 @@ final class RestoreCommand implements Runnable {
         }
         survey.arrivals.announce(new RemoteRegistry(operator));
         Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
-        long added = restoreSensors(
-                operator,
-                file,
-                catalog.isOwn() && saferRules,
-                batch -> (saferRules ? survey.bounded(batch) : batch).withoutValuesOf(inAnotherUnit));
+        long added = restoreSensors(operator, file, catalog.isOwn() && saferRules, batch -> {
+            BackupFile.Lines bounded = saferRules ? survey.bounded(batch) : batch;
+            return (caps ? survey.arms.capped(bounded) : bounded).withoutValuesOf(inAnotherUnit);
+        });
         if (!catalog.isOwn() && saferRules) {
             leapVersions(operator, steps);
         }

@@ -85,14 +85,7 @@ final class SensorsCommand {
             @Option(names = "--capacity", paramLabel = "N", description = "The most that a count can reach, if known.")
                     @Nullable
                     Integer capacity,
-            // Off for a new sensor: Sensor.withReports says what it gains, and when to turn it on. See
-            // journal/armed-reads.md.
-            @Option(
-                            names = "--reports",
-                            negatable = true,
-                            description = "Whether it can be armed to report a crossing.")
-                    @Nullable
-                    Boolean reports,
+            @Option(names = "--reports", negatable = true, hidden = true) @Nullable Boolean reports,
             @Option(
                             names = "--attribute",
                             paramLabel = "KEY=VALUE",
@@ -154,11 +147,11 @@ final class SensorsCommand {
     }
 
     @Command(
-            description = "Says whether a sensor can be armed. Turning it off forgives one that broke an arm.",
-            footer = "  harbinger sensors reports d17 off")
-    void reports(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "on|off") String state) {
-        BadUsage.unless(state.equals("on") || state.equals("off"), "reports", "must be on or off");
-        report(cluster.call("PATCH", pathOf(id), Map.of("reports", state.equals("on"))));
+            description =
+                    "Clears the read cap of sensors that an earlier release may have armed. Restart their devices first.",
+            footer = "  harbinger sensors uncap d17 d18")
+    void uncap(@Parameters(arity = "1..*", paramLabel = "ID") List<String> ids) {
+        ids.forEach(id -> report(cluster.call("DELETE", pathOf(id) + "/read-cap", null)));
     }
 
     @Command(
@@ -166,10 +159,6 @@ final class SensorsCommand {
             footer = "  harbinger sensors budget d17 6")
     void budget(@Parameters(paramLabel = "ID") String id, @Parameters(paramLabel = "READS") Integer readsPerHour) {
         report(cluster.call("PATCH", pathOf(id), Map.of("reads_per_hour", readsPerHour)));
-        if (cluster.call("GET", pathOf(id), null).path("budget_pending").asBoolean(false)) {
-            System.out.println("The new budget is pending: the sensor may report by the old one until it confirms that"
-                    + " its arm has ended. Until then, 'harbinger sensors show' has budget_pending.");
-        }
     }
 
     @Command(
@@ -181,8 +170,8 @@ final class SensorsCommand {
                 .print();
         if (pastHour.path("armed").asBoolean()) {
             System.err.println(
-                    "Some contacts may be missing: the sensor was armed, and its repeats and lost reports leave"
-                            + " no record. Its arm keeps them within its budget.");
+                    "Some contacts may be missing: an earlier release armed the sensor, and its reports leave"
+                            + " no record. Its reads leave room for them.");
         } else if (!pastHour.path("complete").asBoolean()) {
             System.err.println(
                     "Some contacts may be missing: servers are silent, or may have lost records within the hour.");

@@ -229,7 +229,7 @@ class BackupFilesTest {
         try (OneServer server = withASensor("cluster", "g", "d1");
                 OneServer spare = new OneServer(folder.resolve("spare"))) {
             Sensor sensor = new Sensor("d2", "bike-dock", "g", 51.5, -0.12, "", 0, 6, false).withReports(true);
-            Liabilities owed = new Liabilities(30, 1, true, 20_000, "f00000000000000d", "b007");
+            Liabilities owed = new Liabilities(30, 1, true, 20_000, "f00000000000000d", "b007", null);
             SensorState state =
                     new SensorState(sensor, 1, null, 0, false, 0, false, false, 0, null, false, owed, null, null, null);
             BackupFile.write(
@@ -244,8 +244,7 @@ class BackupFilesTest {
 
             assertThat(spare.operator.sensor("d1").join().liabilities()).isNull();
             Liabilities kept = spare.operator.sensor("d2").join().liabilities();
-            assertThat(kept)
-                    .isEqualTo(new Liabilities(30, 1, true, kept.debtSeconds(), owed.armEndpoint(), owed.armBoot()));
+            assertThat(kept).isEqualTo(Liabilities.ofCap(1, kept.debtSeconds()));
             assertThat(kept.debtSeconds()).isGreaterThan(19_000);
         }
     }

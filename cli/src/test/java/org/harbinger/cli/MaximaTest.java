@@ -116,8 +116,7 @@ class MaximaTest {
                                     0,
                                     Sensor.MAX_READS_PER_HOUR,
                                     false)
-                            .withAttributes(attributes)
-                            .withReports(true);
+                            .withAttributes(attributes);
                 })
                 .toList();
         return new String(Json.lines(sensors), StandardCharsets.UTF_8);

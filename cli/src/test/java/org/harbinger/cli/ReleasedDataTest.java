@@ -17,6 +17,7 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Sensor;
 import org.harbinger.wire.SensorState;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,34 @@ class ReleasedDataTest {
                 assertThat(importing.awaitExit()).isZero();
                 assertThat(importing.output()).contains("0 created, 0 updated, 3 unchanged");
             }
+        }
+    }
+
+    @Test
+    void aBackupThatShowsArmsGivesEverySensorACapWhichTheOperatorCanClear() throws IOException {
+        Path backup = folder.resolve("armed.jsonl.gz");
+        try (FileSystem zip =
+                FileSystems.newFileSystem(Path.of("../index/src/test/resources/released/3c08a826-armed.zip"))) {
+            Files.copy(zip.getPath("backup.jsonl.gz"), backup);
+        }
+        try (OneServer server = new OneServer(folder)) {
+            RestoreCommand.restore(server.operator, backup);
+            List<String> ids = List.of("armed", "switched-off", "lowered", "plain");
+            List<SensorState> restored = server.operator.sensors(ids, false).join();
+            RestoreCommand.restore(server.operator, backup);
+
+            assertThat(restored).extracting(one -> one.liabilities().readCap()).containsExactly(10, 10, 1, 25);
+            assertThat(restored).noneMatch(one -> one.sensor().reports());
+            assertThat(server.operator.sensor("plain").join().version())
+                    .isEqualTo(restored.getLast().version());
+
+            Map<String, String> environment = Map.of("HARBINGER_URL", server.url, "HARBINGER_TOKEN", server.token);
+            try (Launched uncapping = new Launched(environment, "sensors", "uncap", "armed", "plain")) {
+                assertThat(uncapping.awaitExit()).isZero();
+            }
+            assertThat(server.operator.sensors(ids, false).join())
+                    .extracting(one -> one.liabilities().readCap())
+                    .containsExactly(null, 10, 1, null);
         }
     }
 

@@ -16,18 +16,18 @@ public final class ShardReplicas {
     }
 
     public static Replicas of(TestCluster cluster, String server) {
-        return (Replicas) part(cluster, server, "replicas");
+        return (Replicas) part(cluster.node(server), "replicas");
     }
 
     public static MetadataCache metadata(TestCluster cluster, String server) {
-        return (MetadataCache) part(cluster, server, "metadata");
+        return (MetadataCache) part(cluster.node(server), "metadata");
     }
 
-    private static Object part(TestCluster cluster, String server, String name) {
+    private static Object part(IndexNode node, String name) {
         try {
             Field part = IndexServer.class.getDeclaredField(name);
             part.setAccessible(true);
-            return part.get(cluster.node(server));
+            return part.get(node);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError(e.getMessage(), e);
         }
@@ -35,13 +35,18 @@ public final class ShardReplicas {
 
     /** A server's replicas of {@link TestCluster#KIND}. */
     public static List<ShardMachine> docks(TestCluster cluster, String server) {
-        return groups(cluster, server).stream()
-                .map(Group::machine)
-                .filter(ShardMachine.class::isInstance)
-                .map(ShardMachine.class::cast)
-                .filter(shard -> shard.contents() != null
-                        && shard.contents().kind().name().equals(TestCluster.KIND))
-                .toList();
+        return docks(cluster.node(server));
+    }
+
+    public static List<ShardMachine> docks(IndexNode node) {
+        return ((Replicas) part(node, "replicas"))
+                .groups().stream()
+                        .map(Group::machine)
+                        .filter(ShardMachine.class::isInstance)
+                        .map(ShardMachine.class::cast)
+                        .filter(shard -> shard.contents() != null
+                                && shard.contents().kind().name().equals(TestCluster.KIND))
+                        .toList();
     }
 
     /** With the dead ones. */

@@ -176,6 +176,24 @@ public final class TestCluster {
                 -0.2 + random.nextDouble(0.15));
     }
 
+    /** A change that leaves a sensor in its slot, with its readings and its budget. */
+    public static Sensor named(Sensor sensor, String name) {
+        return new Sensor(
+                sensor.id(),
+                sensor.kind(),
+                sensor.gateway(),
+                sensor.lat(),
+                sensor.lon(),
+                name,
+                sensor.capacity(),
+                sensor.readsPerHour(),
+                sensor.paused(),
+                sensor.outOfService(),
+                false,
+                sensor.attributes(),
+                sensor.device());
+    }
+
     /** Registers sensors {@code d0}, {@code d1} and so on. */
     public List<Sensor> register(int count) {
         Random random = new Random(count);

@@ -23,7 +23,7 @@ import org.harbinger.api.Sensor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Random writes, moves, splits and searches on any running server, some of them for docks that can be armed. It keeps what
+ * Random writes, moves, splits and searches on any running server, some of them for docks that count their contacts. It keeps what
  * each id may be registered as, and judges every answer by that.
  */
 public final class Traffic {
@@ -31,7 +31,7 @@ public final class Traffic {
 
     private static final int DOCKS = 8;
 
-    /** The docks before this one are written only to bring them back, so they keep their arms. */
+    /** The docks before this one are written only to bring them back, so they keep their places. */
     private static final int FIRST_WRITTEN = DOCKS / 2;
 
     private static final int WRITTEN = 50;
@@ -121,7 +121,7 @@ public final class Traffic {
         return done.getAsBoolean();
     }
 
-    /** Asks only for the docks, which arms them once their budgets allow. */
+    /** Asks only for the docks, which has them read once their budgets allow. */
     public void demandDocks(int seconds) {
         for (int second = 0; second < seconds; second += 10) {
             radio.dock("d" + random.nextInt(DOCKS)).set(random.nextBoolean() ? 0 : 9);
@@ -138,15 +138,15 @@ public final class Traffic {
         one.allowed.retainAll(Set.of(Optional.of(sensor)));
     }
 
-    /** The contacts of any stretch fit the buckets of reads and of reports, which is what keeps them to 30 an hour. */
+    /** The contacts of any stretch fit the bucket, which is what keeps them to 30 an hour. */
     public void assertWithinBudgets() {
         for (int n = 0; n < DOCKS; n++) {
             List<Long> times = radio.dock("d" + n).contactMillis;
             for (int first = 0; first < times.size(); first++) {
-                for (int last = first + 6; last < times.size(); last++) {
+                for (int last = first + 3; last < times.size(); last++) {
                     assertThat(times.get(last) - times.get(first))
                             .as("contacts %d to %d of d%d, at %s", first, last, n, times)
-                            .isGreaterThanOrEqualTo((last - first - 5) * 120_000L);
+                            .isGreaterThanOrEqualTo((last - first - 2) * 120_000L);
                 }
             }
         }
@@ -288,7 +288,7 @@ public final class Traffic {
         }
         Sensor dock = Sensor.of(one.id, TestCluster.KIND, "north", place.lat(), place.lon());
         docks.put(one.id, dock);
-        return dock.withReports(random.nextInt(4) > 0);
+        return TestCluster.named(dock, random.nextInt(4) > 0 ? "dock" : "");
     }
 
     private void fault(String what) {

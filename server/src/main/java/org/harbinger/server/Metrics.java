@@ -29,7 +29,6 @@ import org.harbinger.api.WireNames;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.ContactAudit;
 import org.harbinger.index.audit.QualitySurvey;
-import org.harbinger.index.shard.FieldFaults;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
 import org.harbinger.server.http.SharedBody;
@@ -89,12 +88,6 @@ final class Metrics implements HttpFront.Observer {
     }
 
     void watchField(IndexNode node) {
-        gauge(
-                "offenders",
-                "Sensors that broke an arm, in the shards that this server leads",
-                () -> node.fieldFaults().stream()
-                        .mapToInt(FieldFaults::offenders)
-                        .sum());
         gauges(
                 "gateway.silent",
                 "1 for each gateway that does not answer a shard that this server leads",

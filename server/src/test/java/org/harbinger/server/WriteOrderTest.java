@@ -135,7 +135,7 @@ class WriteOrderTest {
             Sensor dock = Sensor.of("once", "bike-dock", "g", 1, 1);
 
             assertThat(operator.createSensor(dock).join().version()).isOne();
-            assertThat(operator.replaceSensor(dock.withReports(true), 1).join().version())
+            assertThat(operator.replaceSensor(dock.withDevice("", 20), 1).join().version())
                     .isEqualTo(2);
             for (CompletableFuture<?> stale : List.of(operator.createSensor(dock), operator.replaceSensor(dock, 1))) {
                 assertThatThrownBy(stale::join)

@@ -32,7 +32,6 @@ public record HeldArm(
     public static final long WATCHED = Long.MAX_VALUE;
 
     private static final long STILL = Long.MAX_VALUE;
-    private static final long AFTER_RUSH_MILLIS = 600_000;
 
     /** The order is stored. */
     public enum State {
@@ -167,24 +166,9 @@ public record HeldArm(
         return seq < reportSeq && reportSeq <= seq + terms.mostReports();
     }
 
-    /** Whether a report would be made and heard, as far as anyone knows. */
-    boolean isListenedTo() {
-        return state == State.LIVE && blindSinceMillis == WATCHED;
-    }
-
     /** Whether its terms have let it make no report since its last observation. */
     public boolean isMuted(long nowMillis) {
         return state == State.USED_UP || nowMillis < mutedUntilMillis();
-    }
-
-    /** Whether values around it may still be on the move. */
-    boolean isAfterRush(long nowMillis) {
-        return rushMillis != 0 && nowMillis - rushMillis < AFTER_RUSH_MILLIS;
-    }
-
-    /** Of its last observation; above 0. */
-    float ageMillis(long nowMillis) {
-        return Math.max(1, (float) (nowMillis - wordMillis));
     }
 
     long blindMillisAt(long nowMillis) {
@@ -196,20 +180,7 @@ public record HeldArm(
         return Math.max(wordMillis + terms.periodMillis(), savedMillis(1 + terms.reserve()));
     }
 
-    /** Whether it could not repeat a report. */
-    boolean hasNoSpare(long nowMillis) {
-        return nowMillis < savedMillis(2);
-    }
-
     private long savedMillis(int transmissions) {
         return savedUpMillis - (long) (terms.burst() - transmissions) * terms.gapMillis();
-    }
-
-    boolean isInside(Band asked) {
-        return asked.low() <= low && high <= asked.high();
-    }
-
-    boolean isOutside(Band asked) {
-        return high <= asked.low() || asked.high() <= low;
     }
 }

@@ -1,6 +1,7 @@
 package org.harbinger.index.directory;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import java.util.Optional;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
@@ -13,8 +14,9 @@ import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.ReadCaps;
+import org.harbinger.index.shard.RetiredArms;
 import org.harbinger.index.shard.SavedOrders;
-import org.harbinger.index.shard.UnseenArms;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
 import org.harbinger.index.shard.wire.LocationEpoch;
@@ -146,8 +148,53 @@ public record BackedUp(
         return untilMillis > knownMillis ? untilMillis : 0;
     }
 
-    /** Its liabilities, unless the sensor as it is registered {@code now} has them all. */
-    Optional<Carried> owedBeyond(Registry.Registered now, boolean mayLackArm) {
+    /**
+     * The same with a read cap in place of all that an older backup says of arms.
+     *
+     * @param historyLost false if this cluster has seen all that followed the backup
+     */
+    BackedUp withoutArms(boolean historyLost) {
+        if (!sensor.reports() && !liabilities.tellsOfArms()) {
+            return this;
+        }
+        Registration row = Registrations.intentFor(sensor).getSensor();
+        Carried.Builder old = Carried.newBuilder();
+        LostLedgers.add(liabilities, old, row);
+        Carried capped = RetiredArms.owed(row, old.build(), historyLost);
+        return new BackedUp(
+                sensor.withReports(false),
+                reading,
+                misses,
+                answeredOutOfService,
+                model,
+                modelOutdated,
+                Liabilities.ofCap(capped.getReadCap(), (int) Math.ceilDiv(capped.getDebtMs(), 1_000)),
+                stay,
+                order);
+    }
+
+    /** Its cap and its debt, unless the sensor as it is registered {@code now} has both. */
+    Optional<Carried> owedBeyond(Registry.Registered now) {
+        int known = capIn(now.liabilities());
+        return ReadCaps.lower(known, capIn(liabilities)) != known
+                        || liabilities.debtSeconds() > now.liabilities().debtSeconds()
+                ? Optional.of(owing(Carried.getDefaultInstance()))
+                : Optional.empty();
+    }
+
+    private Carried owing(Carried known) {
+        return known.toBuilder()
+                .setReadCap(ReadCaps.lower(known.getReadCap(), capIn(liabilities)))
+                .setDebtMs(Math.max(known.getDebtMs(), 1_000L * liabilities.debtSeconds()))
+                .build();
+    }
+
+    private static int capIn(Liabilities owed) {
+        return Objects.requireNonNullElse(owed.readCap(), ReadCaps.NONE);
+    }
+
+    /** As {@link #owedBeyond}, before cluster version 10. */
+    Optional<Carried> armsBeyond(Registry.Registered now, boolean mayLackArm) {
         if (!LostLedgers.addsTo(liabilities, now.liabilities(), now.sensor().reports(), mayLackArm)) {
             return Optional.empty();
         }
@@ -187,16 +234,18 @@ public record BackedUp(
      * spent. Its reading keeps its time and gets a new number, since clients may have seen later ones.
      *
      * @param tombstone the id's, if it has one
-     * @param historyLost false if this cluster has seen all that followed the backup
+     * @param hasArms whether the cluster's version is below 10
      */
-    Intent intent(Carried tombstone, long seqFloor, long restoredMillis, boolean historyLost) {
+    Intent intent(Carried tombstone, long seqFloor, long restoredMillis, boolean hasArms) {
         Carried left = LostLedgers.asOf(tombstone, seqFloor);
         // An open charge is closed under the last number, which the reading must then not take. An arm's reports follow
         // it.
         long seq = left.getLastSeq() + (left.hasOpenCharge() ? 0 : Terms.MOST_REPORTS + 1);
         Intent.Builder intent = Registrations.intentFor(sensor).toBuilder();
-        Carried.Builder carried = LostLedgers.assumed(left, intent.getSensor())
-                .setLastSeq(seq)
+        Carried.Builder carried = hasArms
+                ? LostLedgers.assumed(left, intent.getSensor())
+                : LostLedgers.spent(owing(left), intent.getSensor());
+        carried.setLastSeq(seq)
                 .setKind(sensor.kind())
                 .setMisses(misses)
                 .setAnsweredOut(answeredOutOfService)
@@ -213,9 +262,8 @@ public record BackedUp(
                 && !(left.getKind().equals(sensor.kind()) && LocationEpochs.isSamePlace(left, placeOf(sensor)));
         long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
-        LostLedgers.add(liabilities, carried, intent.getSensor());
-        if (historyLost) {
-            intent.getSensorBuilder().setOwed(UnseenArms.OWED);
+        if (hasArms) {
+            LostLedgers.add(liabilities, carried, intent.getSensor());
         }
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

@@ -90,7 +90,7 @@ public final class Directory implements Registry {
         this.metadata = metadata;
         this.shards = shards;
         this.partitions = new DirectoryCalls(rpc, replicas, metadata, host.background());
-        this.handover = new Handover(partitions, shards, metadata, clock);
+        this.handover = new Handover(partitions, shards, metadata, clock, versions);
         this.resolver = new Resolver(partitions, shards, handover, metadata);
         this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
         this.recount = new ShareRecount(host, versions, metadata, partitions, resolver);
@@ -143,6 +143,15 @@ public final class Directory implements Registry {
                                     ? deadline.retry(metadata::refresh)
                                             .thenCompose(_ -> sensors.change(id, given, checked, deadline))
                                     : CompletableFuture.failedFuture(failure));
+        });
+    }
+
+    @Override
+    public CompletableFuture<Saved> clearReadCap(String id) {
+        return metadata.serve(deadline -> {
+            Names.requireId("id", id);
+            versions.require(ClusterVersion.RELEASE_0_5);
+            return sensors.clearReadCap(id, deadline);
         });
     }
 

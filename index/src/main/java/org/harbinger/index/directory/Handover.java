@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import org.harbinger.api.ClusterVersion;
+import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.wire.DirectoryCommand.Step;
@@ -59,8 +61,11 @@ final class Handover {
     private final ShardCalls shards;
     private final MetadataCache metadata;
     private final ServerClock clock;
+    private final Versions versions;
 
-    Handover(DirectoryCalls directory, ShardCalls shards, MetadataCache metadata, ServerClock clock) {
+    Handover(
+            DirectoryCalls directory, ShardCalls shards, MetadataCache metadata, ServerClock clock, Versions versions) {
+        this.versions = versions;
         this.directory = directory;
         this.shards = shards;
         this.metadata = metadata;
@@ -286,6 +291,7 @@ final class Handover {
                     Carried.Builder tombstone = LocationEpochs.leftBy(left)
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
+                            .setReadCap(left.getReadCap())
                             .setLedgerLost(left.getLedgerLost()
                                     || row.getIntent().getSensor().getWasShared());
                     if (left.getPushed().getNumbers() > 0) {
@@ -315,9 +321,7 @@ final class Handover {
         } else if (!registration.hasCarried() && hasPast(row)) {
             Carried left = row.hasTombstone() ? LostLedgers.asOf(row.getTombstone(), seqFloor()) : unknownPast();
             registration.setCarried(
-                    left.getLedgerLost()
-                            ? afterUnknownLife(LostLedgers.assumed(left, registration.build()), row)
-                            : left);
+                    left.getLedgerLost() ? afterUnknownLife(spent(left, registration.build()), row) : left);
             if (left.getLedgerLost() && metadata.topology().epoch() != 0 && (!row.hasHome() || leavesHome(row))) {
                 oweUnseenArm(registration);
             }
@@ -333,8 +337,14 @@ final class Handover {
         return registration.setHeedsFloor(frozen != null || !row.hasHome()).build();
     }
 
-    private static void oweUnseenArm(Registration.Builder registration) {
-        if (!registration.hasOwed()) {
+    private Carried.Builder spent(Carried left, Registration sensor) {
+        return versions.has(ClusterVersion.RELEASE_0_5)
+                ? LostLedgers.spent(left, sensor)
+                : LostLedgers.assumed(left, sensor);
+    }
+
+    private void oweUnseenArm(Registration.Builder registration) {
+        if (!registration.hasOwed() && !versions.has(ClusterVersion.RELEASE_0_5)) {
             registration.setOwed(UnseenArms.OWED);
         }
     }

@@ -12,6 +12,7 @@ import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
@@ -59,7 +60,9 @@ final class Registrations {
         return new Charges(
                 state.getLastSeq() - state.getPushed().getNumbers(),
                 state.hasOpenCharge() ? state.getOpenCharge() : null,
-                state.getReporting().getMayHoldArm() || state.getReporting().getAbandonedArms() > 0);
+                state.getReporting().getMayHoldArm()
+                        || state.getReporting().getAbandonedArms() > 0
+                        || ReadCaps.isForRecordedArm(state.getReadCap()));
     }
 
     static Registered registered(String kind, SensorDetail detail) {

@@ -55,7 +55,7 @@ public interface Registry {
      * A sensor as the index holds it.
      *
      * @param readsLeft how many contacts its budget allows right now
-     * @param budgetPending whether it may still hold an arm that was made for a greater budget
+     * @param budgetPending before cluster version 10, whether it may still hold an arm that was made for a greater budget
      * @param misses how many contacts in a row it has left unanswered
      * @param stuck whether it has kept to one value far longer than its habits allow
      * @param model empty unless it was asked for
@@ -129,6 +129,9 @@ public interface Registry {
     default CompletableFuture<Saved> change(String id, UnaryOperator<Sensor> change) {
         return change(id, List.of(), change);
     }
+
+    /** Gives a sensor its whole budget back, on the operator's word that its device holds no arm. */
+    CompletableFuture<Saved> clearReadCap(String id);
 
     /** As {@link #put}, for each row. A row that contradicts an earlier one with the same id is refused. */
     CompletableFuture<BulkResult> putAll(List<? extends SensorWrite> sensors);

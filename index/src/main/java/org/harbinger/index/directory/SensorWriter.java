@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -235,6 +236,24 @@ final class SensorWriter {
     }
 
     CompletableFuture<Saved> change(String id, int givenFields, UnaryOperator<Sensor> change, RetryDeadline deadline) {
+        return changeBy(id, givenFields, (old, found) -> plan(change.apply(old.sensor()), found), deadline);
+    }
+
+    CompletableFuture<Saved> clearReadCap(String id, RetryDeadline deadline) {
+        return changeBy(id, 0, SensorWriter::planWithoutCap, deadline);
+    }
+
+    private static Plan planWithoutCap(Registered old, Found found) {
+        if (old.liabilities().readCap() == null) {
+            return plan(old.sensor(), found);
+        }
+        Intent.Builder intent = Registrations.intentFor(old.sensor()).toBuilder();
+        intent.getSensorBuilder().setClearsReadCap(true);
+        return Plan.of(found, intent.build(), HeapRoom.NONE);
+    }
+
+    private CompletableFuture<Saved> changeBy(
+            String id, int givenFields, BiFunction<Registered, Found, Plan> planner, RetryDeadline deadline) {
         Call call = new Call(deadline);
         return deadline.retry(() -> resolver.resolve(List.of(id), false, deadline)
                 .thenCompose(found -> {
@@ -246,7 +265,7 @@ final class SensorWriter {
                     }
                     return tryAll(
                                     List.of(Assumptions.giving(found.getFirst(), givenFields)),
-                                    plans(List.of(change.apply(old.sensor())), found),
+                                    List.of(planner.apply(old, found.getFirst())),
                                     call)
                             .thenApply(done -> done.getFirst()
                                     .orElseThrow(() -> RetryDeadline.notYet(CONTENDED))
@@ -522,6 +541,11 @@ final class SensorWriter {
         } catch (Refusal refusal) {
             return Plan.refused(refusal);
         }
+        if (sensor.reports() && (old == null || !old.sensor().reports())) {
+            return Plan.refused(Refusal.invalid(
+                    "reports",
+                    "must be off: Harbinger no longer asks devices to report. They can push their readings"));
+        }
         boolean same = old != null
                 && old.sensor().equals(sensor)
                 && old.version() == found.row().getEpoch();
@@ -540,13 +564,18 @@ final class SensorWriter {
      * A sensor that is registered keeps the fields that were given, and learns of a move that the backup shows. The cluster's
      * {@code own} backup fills in no field, and its liabilities can be news only if a recovery has lost writes.
      */
-    private Plan plan(BackedUp saved, Found found, boolean own, long seqFloor) {
+    private Plan plan(BackedUp backedUp, Found found, boolean own, long seqFloor) {
         Registered present = found.sensor();
         long restoredMillis = metadata.topology().cluster().getRepairs().getRestoredAtMs();
         boolean historyLost = !own || metadata.topology().epoch() != 0;
+        boolean hasArms = !assumptions.versions().has(ClusterVersion.RELEASE_0_5);
+        BackedUp saved = hasArms ? backedUp : backedUp.withoutArms(historyLost);
         if (present == null) {
-            Intent.Builder intent =
-                    saved.intent(found.row().getTombstone(), seqFloor, restoredMillis, historyLost).toBuilder();
+            Carried tombstone = found.row().getTombstone();
+            Intent.Builder intent = saved.intent(tombstone, seqFloor, restoredMillis, hasArms).toBuilder();
+            if (historyLost && hasArms) {
+                intent.getSensorBuilder().setOwed(UnseenArms.OWED);
+            }
             if (historyLost && !assumptions.versions().has(ClusterVersion.SAFER_RULES)) {
                 UnseenArms.abandonAtOnce(intent.getSensorBuilder());
             }
@@ -557,7 +586,9 @@ final class SensorWriter {
         Sensor completed = own ? present.sensor() : Assumptions.completed(found, present.sensor(), saved.sensor());
         UnseenArm unseen = ArmRows.unseenArm(found.carried().getReporting());
         boolean mayLackArm = own ? unseen.isUncounted() : !unseen.isCounted();
-        Optional<Carried> owed = historyLost ? saved.owedBeyond(present, mayLackArm) : Optional.empty();
+        Optional<Carried> owed = !historyLost
+                ? Optional.empty()
+                : hasArms ? saved.armsBeyond(present, mayLackArm) : saved.owedBeyond(present);
         if (untilMillis == 0 && owed.isEmpty() && completed.equals(present.sensor())) {
             return Plan.of(found, null, HeapRoom.NONE);
         }

@@ -20,6 +20,7 @@ import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
 import org.harbinger.index.shard.ArmRows;
+import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +78,9 @@ final class ShareClaims {
             Sensor old = old();
             return joins()
                     && !next.hasCarried()
-                    && ((old != null && old.reports()) || ArmRows.showsAnArm(before.carried()));
+                    && ((old != null && old.reports())
+                            || ArmRows.showsAnArm(before.carried())
+                            || ReadCaps.isForRecordedArm(before.carried().getReadCap()));
         }
 
         String id() {
@@ -183,6 +186,10 @@ final class ShareClaims {
 
     /** The share that covers a budget, and what the sensor's arms may cost beyond it. Their tries heed no budget. */
     static int needed(int readsPerHour, Carried sensor) {
+        if (ReadCaps.isForRecordedArm(sensor.getReadCap())) {
+            return Math.max(
+                    readsPerHour, Math.min(readsPerHour, sensor.getReadCap()) + SharedBudget.ABANDONED_ARM_CONTACTS);
+        }
         int arms = sensor.getReporting().getAbandonedArms() + (ArmRows.showsAnArm(sensor) ? REPORTS_OF_A_LIVE_ARM : 0);
         int leastReads = Math.min(1, readsPerHour);
         return Math.clamp(
@@ -196,8 +203,8 @@ final class ShareClaims {
                 Refusal.Code.CONFLICT,
                 PARAMETER,
                 "sensor " + id
-                        + " may still be reporting, so it cannot share a device yet; register it with reports off and"
-                        + " no device, and try again once it has answered its next read");
+                        + " may still be reporting, so it cannot share a device yet. Once the upgrade is finalized, register it"
+                        + " with no device, restart the device, and run: harbinger sensors uncap " + id);
     }
 
     private static Refusal noRoom(Share asked, List<Share> others) {

@@ -22,6 +22,7 @@ import org.harbinger.index.directory.wire.ShareCommand;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
+import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.runtime.Host;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,6 +128,9 @@ final class ShareSweeper {
             return 0;
         }
         int budget = now == null ? 0 : now.sensor().readsPerHour();
+        if (ReadCaps.isForRecordedArm(found.carried().getReadCap())) {
+            return Math.max(budget, share.getReadsPerHour());
+        }
         return Math.max(budget, Math.min(share.getReadsPerHour(), ShareClaims.needed(budget, found.carried())));
     }
 

@@ -183,9 +183,7 @@ public final class Reporter {
                         .setBytesPerS((float) rate.bytes().perSecond());
                 if (group.isLeading()) {
                     FieldFaults faults = shard.faults();
-                    report.addAllSilentGateways(faults.silentGateways())
-                            .setOffenders(faults.offenders())
-                            .addAllSomeOffenders(faults.someOffenders());
+                    report.addAllSilentGateways(faults.silentGateways());
                     faults.pushAgesMillis()
                             .forEach((gateway, millis) -> report.addPushSourcesBuilder()
                                     .setGateway(gateway)

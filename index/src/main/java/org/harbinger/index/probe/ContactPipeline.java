@@ -8,11 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.harbinger.api.Gateway;
-import org.harbinger.api.Names;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.shard.Accounts;
-import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.Rests;
 import org.harbinger.index.shard.ShardLeader;
 import org.harbinger.index.shard.ShardState;
@@ -20,10 +18,8 @@ import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
-import org.harbinger.index.shard.wire.Crossing;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
-import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.runtime.Loop;
@@ -39,9 +35,6 @@ final class ContactPipeline {
     /** Bounds the charges that wait for the log, as when this leader has been cut off. */
     private static final int MOST_UNCOMMITTED = 2_000;
 
-    /** Keeps an entry small. Gateways keep the rest for the next watch. */
-    private static final int MOST_CROSSINGS = 16_384;
-
     private final BatchTimer batchTimer;
     private final ReportInbox inbox = new ReportInbox();
     private final ServerClock clock;
@@ -56,7 +49,6 @@ final class ContactPipeline {
     private final Set<String> uncommitted = new HashSet<>();
     private Contacts.Builder nextEntry = Contacts.newBuilder();
     private ShardState state;
-    private LeaderArms arms;
 
     /** Read once for each task: the planner asks about thousands of sensors in one. */
     private long nowMillis;
@@ -79,7 +71,6 @@ final class ContactPipeline {
             Supplier<Topology> topology) {
         this.batchTimer = batchTimer;
         this.state = state;
-        this.arms = new LeaderArms(state);
         this.term = term;
         this.clock = clock;
         this.port = port;
@@ -94,7 +85,6 @@ final class ContactPipeline {
     /** See {@link ShardLeader#adopt}. */
     void adopt(ShardState rebuilt) {
         state = rebuilt;
-        arms = new LeaderArms(rebuilt);
         links.forgetNumbers();
     }
 
@@ -105,10 +95,6 @@ final class ContactPipeline {
 
     GatewayLinks links() {
         return links;
-    }
-
-    LeaderArms arms() {
-        return arms;
     }
 
     DateWatch dates() {
@@ -160,13 +146,6 @@ final class ContactPipeline {
             nextEntry.setCloses(i, nextEntry.getCloses(i).toBuilder().setHeardAtMs(madeWallMillis));
         }
         link.takeAskedWallMillis(report).ifPresent(asked -> dates.hear(report, asked, arrivedWallMillis));
-        for (Outcome crossing : report.getCrossingsList()) {
-            if (crossing.getSensorBytes().size() <= Names.MAX_ID_BYTES
-                    && nextEntry.getCrossingsCount() < MOST_CROSSINGS
-                    && link.admitsCrossing(nowMillis)) {
-                nextEntry.addCrossings(arms.crossing(link.id(), crossing, madeWallMillis));
-            }
-        }
     }
 
     private void addClose(Close.Builder close) {
@@ -209,9 +188,6 @@ final class ContactPipeline {
         link.meter().take(nowMillis);
         uncommitted.add(table.id(slot));
         charge.setGateway(link.id()).setBootId(link.bootId()).setDeadlineMs(link.deadlineMillis(nowMillis));
-        if (charge.hasArm()) {
-            charge.setBudget(table.readsPerHour(slot));
-        }
         nextEntry.addCharges(Charge.newBuilder().setId(table.id(slot)).setCharge(charge));
         queueFlush();
     }
@@ -226,14 +202,6 @@ final class ContactPipeline {
     void closed(String id) {
         settlement.closed(id);
         waiters.release(id);
-    }
-
-    /** The log has dealt with a crossing. */
-    void crossed(Crossing crossing, Arming.Fate fate) {
-        if (fate != Arming.Fate.DEFERRED) {
-            links.to(crossing.getGateway(), nowMillis)
-                    .saved(crossing.getReport().getId(), crossing.getReport().getSeq(), arms.isWanted(crossing, fate));
-        }
     }
 
     /** Closes the charges whose outcomes will not come, and saves shard time if no entry has done so for long. */
@@ -251,11 +219,7 @@ final class ContactPipeline {
     }
 
     private boolean hasNews() {
-        return nextEntry.getChargesCount()
-                                + nextEntry.getCrossingsCount()
-                                + nextEntry.getGatewaysCount()
-                                + nextEntry.getArmsCount()
-                        > 0
+        return nextEntry.getChargesCount() + nextEntry.getGatewaysCount() > 0
                 || dates.hasFindings()
                 || nextEntry.getOutdatesAfterMs() != 0
                 || entryDue
@@ -303,7 +267,7 @@ final class ContactPipeline {
             transmit(charges, List.of());
             return;
         }
-        if (entry.getChargesCount() + entry.getCrossingsCount() > 0) {
+        if (entry.getChargesCount() > 0) {
             dates.noteDating();
         }
         Accounts.arrivedJustAfterAContact(state, Rests.MILLIS).forEach(id -> rests.begin(id, nowMillis));
@@ -339,9 +303,6 @@ final class ContactPipeline {
                     .setSeq(seq)
                     .setBootId(charge.getBootId())
                     .setDeadlineMs(charge.getDeadlineMs());
-            if (charge.hasArm()) {
-                probe.setArm(arms.toSend(id, charge.getArm()));
-            }
             byGateway
                     .computeIfAbsent(charge.getGateway(), _ -> new ArrayList<>())
                     .add(probe.build());

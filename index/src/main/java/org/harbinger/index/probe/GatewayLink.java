@@ -6,15 +6,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Reason;
 import org.harbinger.core.ledger.GatewayMeter;
-import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
 import org.harbinger.protocol.wire.Probe;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
-import org.harbinger.protocol.wire.SensorSeq;
-import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,21 +29,12 @@ final class GatewayLink {
     private static final long IDLE_MILLIS = 10_000;
     /** Silence this long goes in the log. */
     private static final long LASTING_SILENCE_MILLIS = 3_000;
-    /** New crossings are sent unasked. A watch brings any that were missed, and shows that the gateway listens. */
-    private static final long WATCH_PERIOD_MILLIS = 2_000;
-    /** A gateway counts as crowded until it has missed nothing for this long. */
-    private static final long CROWDED_MILLIS = 10_000;
 
     /** Most sensors have answered by then, and it leaves the network half of the time before a gateway seems silent. */
     private static final int TIMEOUT_MILLIS = 400;
 
     private static final double QUIET_LOAD = 0.5;
     private static final int QUIET_PROBES = 2;
-
-    /** A gateway may put this many crossings in the log each second, or its capacity if that is more. */
-    private static final int LEAST_CROSSINGS_A_SECOND = 2 * Reports.MOST_CROSSINGS;
-    /** With ids of the greatest length, a request then stays under a gateway's limit. Others are told at a later watch. */
-    private static final int MOST_SETTLED_IN_A_WATCH = 6_000;
 
     /** By then metadata that lacks a gateway is not merely stale: the operator has declared the gateway gone. */
     private static final long GONE_MILLIS = 300_000;
@@ -64,7 +52,6 @@ final class GatewayLink {
     private final AtomicLong nonces;
     private final ServerClock clock;
     private final GatewayMeter meter;
-    private final CusumDetector rushes = new CusumDetector();
     /** Null also if it has no address. */
     private @Nullable Gateway gateway;
     /** Whether it is paused, or only pushes. */
@@ -80,14 +67,7 @@ final class GatewayLink {
     private long askedMillis = NEVER;
     private long unansweredSinceMillis = NEVER;
     private long heardMillis = NEVER;
-    private long heardWallMillis;
-    private long earlierBootId;
-    private long earlierBootHeardWallMillis;
     private Transit transit = new Transit();
-    private long crossingsSinceMillis = NEVER;
-    private int crossings;
-    private long watchedMillis = NEVER;
-    private Request.Builder nextWatch = Request.newBuilder();
     private Report status = Report.getDefaultInstance();
 
     GatewayLink(
@@ -165,33 +145,7 @@ final class GatewayLink {
         if (isSilent(nowMillis, LASTING_SILENCE_MILLIS)) {
             return Condition.CONDITION_SILENT;
         }
-        if (status.getBootId() == 0) {
-            return null;
-        }
-        boolean crowded = status.getDeafUntilMs() > 0 && status.getClockMs() - status.getDeafUntilMs() < CROWDED_MILLIS;
-        return crowded ? Condition.CONDITION_CROWDED : Condition.CONDITION_HEARD;
-    }
-
-    /**
-     * When the boot that the log knows was last heard, by the wall clock. If this leader has never heard it, then nobody may
-     * have listened since the log's last news of it, as after a power cut.
-     */
-    long lastHeardWallMillis(GatewayNews known) {
-        if (known.getBootId() != 0 && known.getBootId() == status.getBootId()) {
-            return heardWallMillis;
-        }
-        return known.getBootId() != 0 && known.getBootId() == earlierBootId
-                ? earlierBootHeardWallMillis
-                : known.getAtMs();
-    }
-
-    /** Whether one more of its crossings may go in the log now. The gateway keeps any that does not. */
-    boolean admitsCrossing(long nowMillis) {
-        if (nowMillis - crossingsSinceMillis >= 1_000) {
-            crossingsSinceMillis = nowMillis;
-            crossings = 0;
-        }
-        return ++crossings <= Math.max(LEAST_CROSSINGS_A_SECOND, capacityPerSecond());
+        return status.getBootId() == 0 ? null : Condition.CONDITION_HEARD;
     }
 
     /** A time before which a report cannot have been made, if one is known. Call it once for each report. */
@@ -225,56 +179,8 @@ final class GatewayLink {
         }
     }
 
-    double capacityPerSecond() {
+    private double capacityPerSecond() {
         return gateway == null ? 1 : gateway.readsPerSecond();
-    }
-
-    /** Whether its sensors have begun to report far oftener than usual since this was last asked. */
-    boolean takeRush() {
-        return rushes.take();
-    }
-
-    boolean canArm() {
-        return status.getCanArm();
-    }
-
-    /** Asks for crossings, if it is time to, and says which are saved. */
-    void watch(Watch watch, long nowMillis) {
-        if (canArm() && nowMillis - watchedMillis >= WATCH_PERIOD_MILLIS) {
-            watchedMillis = nowMillis;
-            send(nextWatch.setWatch(watch), nowMillis);
-            nextWatch = Request.newBuilder();
-        }
-    }
-
-    /** The log has a sensor's crossing. If its arm is not {@code wanted}, the gateway is to drop that. */
-    void saved(String sensor, long seq, boolean wanted) {
-        if (isWatchFull()) {
-            return;
-        }
-        SensorSeq crossing =
-                SensorSeq.newBuilder().setSensor(sensor).setSeq(seq).build();
-        nextWatch.addSaved(crossing);
-        if (!wanted) {
-            nextWatch.addDropped(crossing);
-        }
-    }
-
-    /** Has the gateway reject the sensor's next report. False if there is no room to say so yet. */
-    boolean drop(String sensor, long upToSeq) {
-        if (isWatchFull()) {
-            return false;
-        }
-        nextWatch.addDropped(SensorSeq.newBuilder().setSensor(sensor).setSeq(upToSeq));
-        return true;
-    }
-
-    private boolean isWatchFull() {
-        return nextWatch.getSavedCount() + nextWatch.getDroppedCount() >= MOST_SETTLED_IN_A_WATCH;
-    }
-
-    long sleptMillis() {
-        return status.getSleptMs();
     }
 
     long bootId() {
@@ -348,25 +254,18 @@ final class GatewayLink {
         }
         if (!sameBoot) {
             meter.forgetCount();
-            earlierBootId = status.getBootId();
-            earlierBootHeardWallMillis = heardWallMillis;
             transit = new Transit();
         }
         transit.note(report.getClockMs(), wallMillis);
         if (report.getNonce() == sentNonce) {
             transit.answers(report.getClockMs(), sentWallMillis);
         }
-        if (sameBoot) {
-            rushes.note(report.getReportsHeard() - status.getReportsHeard(), report.getClockMs() - status.getClockMs());
-        }
         meter.report(report.getOffered(), nowMillis);
         status = report.toBuilder()
                 .clearOutcomes()
-                .clearCrossings()
                 .setNonce(Math.max(report.getNonce(), status.getNonce()))
                 .build();
         heardMillis = nowMillis;
-        heardWallMillis = wallMillis - delayMillis(report, wallMillis);
         unansweredSinceMillis = NEVER;
     }
 

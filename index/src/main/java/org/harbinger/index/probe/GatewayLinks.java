@@ -12,19 +12,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.harbinger.api.Gateway;
 import org.harbinger.core.table.SensorTable;
-import org.harbinger.index.metadata.SharedGateways;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.Arming;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.time.ServerClock;
-import org.harbinger.protocol.wire.Watch;
 import org.jspecify.annotations.Nullable;
 
 /** One leader's links to gateways, made on first use and kept in step with the metadata. Only the group's loop may use it. */
 final class GatewayLinks {
-    /** A sensor that reports to a sleeping gateway gives its arm up, once its repeats have gone unheard for about this long. */
-    private static final long LEAST_SLEEP_MILLIS = 30_000;
 
     /** How many gateways that the shard has no other use for may be asked for the time. */
     private static final int MOST_BYSTANDERS = 3;
@@ -61,9 +58,13 @@ final class GatewayLinks {
         }
     }
 
-    /** Keeps in touch with every gateway of the shard, and gives those whose boot or condition the log has wrong. */
+    /**
+     * Keeps in touch with every gateway of the shard, and gives those whose boot or condition the log has wrong.
+     * Nobody here listens for reports, so it also gives up any arm whose silence a replica of 0.4.0 would believe.
+     */
     List<GatewayNews> survey(ShardState state, long nowMillis, long wallMillis) {
         List<GatewayNews> news = new ArrayList<>();
+        Map<String, Long> trustedArms = Arming.stillTrusted(state);
         for (String id : state.contents().table().gatewayIds()) {
             to(id, nowMillis);
             bystanders.remove(id);
@@ -76,36 +77,19 @@ final class GatewayLinks {
             GatewayNews known = state.gateway(link.id());
             Condition condition = link.condition(nowMillis);
             long bootId = link.bootId() != 0 ? link.bootId() : known.getBootId();
-            boolean rush = link.takeRush() && state.contents().table().mayHave(SensorTable.REPORTING);
-            long sleptMillis = link.bootId() != 0 ? link.sleptMillis() : known.getSleptMs();
-            boolean slept = bootId == known.getBootId() && sleptMillis - known.getSleptMs() >= LEAST_SLEEP_MILLIS;
-            long armsLostMillis = slept ? wallMillis : state.armLosses().lostByMillis(link.id());
+            long armsLostMillis = trustedArms.getOrDefault(link.id(), 0L);
             if (condition != null
-                    && (rush
-                            || armsLostMillis != 0
-                            || condition != known.getCondition()
-                            || bootId != known.getBootId())) {
+                    && (armsLostMillis != 0 || condition != known.getCondition() || bootId != known.getBootId())) {
                 news.add(GatewayNews.newBuilder()
                         .setId(link.id())
                         .setBootId(bootId)
                         .setCondition(condition)
-                        .setSinceMs(link.lastHeardWallMillis(known))
                         .setAtMs(wallMillis)
-                        .setRush(rush)
                         .setArmsLostMs(armsLostMillis)
-                        .setSleptMs(sleptMillis)
                         .build());
             }
         }
         return news;
-    }
-
-    /** A gateway gives each report to whoever watches. So one that another cluster may be using is left alone. */
-    void watch(Watch watch, long nowMillis) {
-        Topology metadata = topology.get();
-        byId.values().stream()
-                .filter(link -> !bystanders.contains(link.id()) && !SharedGateways.includes(link.id(), metadata))
-                .forEach(link -> link.watch(watch, nowMillis));
     }
 
     /** Every later request has a higher nonce. */

@@ -13,27 +13,26 @@ import org.harbinger.protocol.wire.Report;
 final class Reports {
     /** More than the probes of one request. */
     static final int MOST_OUTCOMES = 4_096;
-    /** A gateway keeps the rest for the next watch. */
-    static final int MOST_CROSSINGS = 512;
+
+    private static final int SMALL_FRAME_BYTES = 1_024;
 
     private static final Parser<Report> PARSER = DiscardUnknownFieldsParser.wrap(Report.parser());
 
     private Reports() {}
 
-    /** Leaves out the outcomes and crossings that are over the limits, as if they had been lost. */
+    /** Leaves out the outcomes that are over the limit, as if they had been lost, and the crossings of arms, which nothing reads. */
     static Report parse(byte[] frame) throws IOException {
-        if (frame.length <= 2 * MOST_CROSSINGS) {
+        if (frame.length <= SMALL_FRAME_BYTES) {
             return PARSER.parseFrom(frame);
         }
         CodedInputStream in = CodedInputStream.newInstance(frame);
         ByteString.Output kept = ByteString.newOutput();
         CodedOutputStream out = CodedOutputStream.newInstance(kept);
         int outcomes = 0;
-        int crossings = 0;
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
             int field = WireFormat.getTagFieldNumber(tag);
             if ((field == Report.OUTCOMES_FIELD_NUMBER && ++outcomes > MOST_OUTCOMES)
-                    || (field == Report.CROSSINGS_FIELD_NUMBER && ++crossings > MOST_CROSSINGS)) {
+                    || field == Report.CROSSINGS_FIELD_NUMBER) {
                 in.skipField(tag);
             } else {
                 in.skipField(tag, out);

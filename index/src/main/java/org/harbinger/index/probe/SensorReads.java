@@ -8,9 +8,7 @@ import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.search.wire.WantedRead;
-import org.harbinger.index.shard.ArmBudgets;
 import org.harbinger.index.shard.ShardState;
-import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.index.time.ServerClock;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +23,6 @@ final class SensorReads implements Reads {
     private final ShardState state;
     private final SensorTable table;
     private final ContactPipeline pipeline;
-    private final UnwantedArms unwanted;
     private final ServerClock clock;
     private final Supplier<Topology> topology;
     private String askingApp = "";
@@ -35,7 +32,6 @@ final class SensorReads implements Reads {
         this.state = state;
         this.table = state.contents().table();
         this.pipeline = pipeline;
-        this.unwanted = new UnwantedArms(state, pipeline.links());
         this.clock = clock;
         this.topology = topology;
     }
@@ -75,7 +71,7 @@ final class SensorReads implements Reads {
         if (gateways == Reason.NO_REPLY) {
             return gateways;
         }
-        return !mayContact(slot) || unwanted.isDue(slot) ? Reason.BUDGET : gateways;
+        return mayContact(slot) ? gateways : Reason.BUDGET;
     }
 
     private boolean mayContact(int slot) {
@@ -123,36 +119,11 @@ final class SensorReads implements Reads {
         if (inFlight(slot) || refusal(slot) != null) {
             return false;
         }
-        GatewayLink link = linkOf(slot);
-        OpenCharge.Builder charge =
-                OpenCharge.newBuilder().setPurpose(purpose.ordinal()).setApp(askingApp);
-        ArmTerms arm =
-                pipeline.arms().choose(slot, link, topology.get().settings().qualityPollSeconds(), clock.wallMillis());
-        pipeline.charge(slot, link, arm == null ? charge : charge.setArm(arm));
+        pipeline.charge(
+                slot,
+                linkOf(slot),
+                OpenCharge.newBuilder().setPurpose(purpose.ordinal()).setApp(askingApp));
         return true;
-    }
-
-    /** Cancels the arms that are no longer wanted, which may take reads. */
-    void endUnwantedArms() {
-        unwanted.tend(pipeline.nowMillis(), pipeline.nextEntry()::addArms, this::endArm);
-    }
-
-    /** A former gateway carries the cancel, but its report of the sensor's value no longer counts. */
-    private boolean endArm(int slot, GatewayLink through) {
-        if (!ArmBudgets.isStray(state, slot)) {
-            return read(slot, Purpose.RENEW);
-        }
-        boolean allowed = !inFlight(slot) && mayContact(slot) && !pipeline.isFull();
-        if (allowed) {
-            pipeline.charge(
-                    slot,
-                    through,
-                    OpenCharge.newBuilder()
-                            .setPurpose(Purpose.RENEW.ordinal())
-                            .setArm(ArmTerms.getDefaultInstance())
-                            .setSuperseded(true));
-        }
-        return allowed;
     }
 
     private GatewayLink linkOf(int slot) {

@@ -3,7 +3,6 @@ package org.harbinger.index.probe;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.harbinger.core.table.SensorTable;
@@ -11,7 +10,6 @@ import org.harbinger.index.shard.Readings;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
-import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.ProblemText;
 import org.harbinger.protocol.wire.Outcome;
@@ -120,20 +118,14 @@ final class Settlement {
         }
     }
 
-    /** An outcome or a crossing, as the log holds it. */
-    static Close.Builder closeOf(Outcome outcome) {
+    /** An outcome, as the log holds it. */
+    private static Close.Builder closeOf(Outcome outcome) {
         Close.Builder close = Close.newBuilder()
                 .setId(outcome.getSensor())
                 .setSeq(outcome.getSeq())
                 .setEnding(endingOf(outcome.getResult()))
                 .setValue(outcome.getValue())
                 .setIsBoolean(outcome.getIsBoolean())
-                .setHeld(Objects.requireNonNullElse(Held.forNumber(outcome.getArmingValue()), Held.HELD_UNKNOWN))
-                .setEdges(outcome.getEdges())
-                .setBurst(outcome.getBurst())
-                .setDoubtMs(outcome.getDoubtMs())
-                .setEndpoint(outcome.getEndpoint())
-                .setOnlyEndpoint(outcome.getOnlyEndpoint())
                 .setUnknownSensor(outcome.getResult() == Result.RESULT_UNKNOWN_SENSOR)
                 .setProblem(ProblemText.clean(outcome.getProblem()))
                 .setPaysForOldArm(true)

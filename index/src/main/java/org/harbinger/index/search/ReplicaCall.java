@@ -13,7 +13,6 @@ import org.harbinger.api.failover.Call;
 import org.harbinger.api.failover.Link;
 import org.harbinger.cluster.ClusterException;
 import org.harbinger.cluster.Rpc;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Service;
 import org.harbinger.runtime.FairQueue;

@@ -68,7 +68,7 @@ public final class Accounts {
         }
         entry.getClosesList().forEach(close -> close(state, close, listener));
         entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
-        entry.getGatewaysList().forEach(news -> Arming.follow(state, news));
+        entry.getGatewaysList().forEach(news -> GatewayConditions.follow(state, news));
         entry.getArmsList().forEach(news -> ArmBudgets.follow(state, news));
         return entry.getChargesList().stream()
                 .map(charge -> charge(state, charge))
@@ -148,8 +148,10 @@ public final class Accounts {
             table.setFullAtMillis(
                     slot,
                     Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
+        }
+        if (mayHaveBeenSent && state.hasArms()) {
             ArmBudgets.closed(state, slot, close, charge);
-        } else if (close.getUnknownSensor()) {
+        } else if (close.getUnknownSensor() && state.hasArms()) {
             ArmBudgets.closedAsUnknown(state, slot, close, charge);
         }
         // A sensor that its gateway does not know counts as silent, so that it is asked for less and less often.
@@ -159,7 +161,9 @@ public final class Accounts {
             } else {
                 Readings.learnAnswer(state, slot, close, charge);
             }
-            Arming.probed(state, slot, close, charge);
+            if (state.hasArms()) {
+                Arming.probed(state, slot, close, charge);
+            }
         }
         Pushes.showIfDue(state, slot, charge.getChargedAtMs());
         listener.closed(close, charge);

@@ -1,5 +1,7 @@
 package org.harbinger.index.shard;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.arm.Terms;
@@ -13,6 +15,7 @@ import org.harbinger.index.shard.wire.GatewayNews.Condition;
 import org.harbinger.index.shard.wire.Held;
 import org.harbinger.index.shard.wire.OpenCharge;
 import org.harbinger.protocol.Radio.Hold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies what the log says of arms: their charges, the reports that they bring, and the gateways that must hear those.
@@ -60,7 +63,6 @@ public final class Arming {
         HeldArm arm = HeldArm.confirmed(
                 terms, close.getSeq(), state.table.value(slot), atMillis, charge.getSkipped() > 0 ? before : null);
         arms.set(slot, behind(gateway, arm));
-        state.armedOdds.follow(slot);
     }
 
     /** A charge with no budget is from an older log, whose author took the gap to be as it had asked. */
@@ -114,7 +116,6 @@ public final class Arming {
             HeldArm next = learnt ? arm.reported(table.value(slot), madeMillis) : arm;
             boolean goesOn = learnt && report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
             state.arms.set(slot, goesOn ? next : next.endedBy(report.getSeq()));
-            state.armedOdds.follow(slot);
         }
         return Fate.TAKEN;
     }
@@ -133,40 +134,34 @@ public final class Arming {
     }
 
     /** Follows a change in a gateway. A new boot knows none of the old one's arms, and will reject their reports. */
-    static void follow(ShardState state, GatewayNews news) {
-        GatewayNews old = state.gateways.put(news.getId(), news);
-        boolean restarted = old != null && old.getBootId() != news.getBootId();
-        SensorTable table = state.table;
-        int number = table.gatewayIds().indexOf(news.getId());
-        if (news.getArmsLostMs() != 0) {
-            state.armLosses.forget(news.getId());
-        }
-        if (old == null && news.getCondition() == Condition.CONDITION_HEARD) {
+    static void follow(ShardState state, int slot, @Nullable GatewayNews old, GatewayNews news) {
+        HeldArm arm = state.arms.get(slot);
+        if (arm == null) {
             return;
         }
-        for (int slot = 0; slot < table.slots(); slot++) {
-            if (table.gateway(slot) == number) {
-                table.setFlag(slot, SensorTable.CUT_OFF, isCutOff(news));
-                HeldArm arm = state.arms.get(slot);
-                if (arm != null) {
-                    HeldArm next = restarted ? arm.ended(news.getSinceMs()) : behind(news, arm);
-                    state.arms.set(slot, news.getRush() ? next.rushed(news.getAtMs()) : next);
-                    if (arm.wordMillis() < news.getArmsLostMs()) {
-                        state.distrustArm(slot);
-                    }
-                }
+        boolean restarted = old != null && old.getBootId() != news.getBootId();
+        HeldArm next = restarted ? arm.ended(news.getSinceMs()) : behind(news, arm);
+        state.arms.set(slot, news.getRush() ? next.rushed(news.getAtMs()) : next);
+        if (arm.wordMillis() < news.getArmsLostMs()) {
+            state.distrustArm(slot);
+        }
+    }
+
+    /** For each gateway that has arms whose silence counts, the {@code arms_lost_ms} that ends them all. */
+    public static Map<String, Long> stillTrusted(ShardState state) {
+        Map<String, Long> byGateway = new HashMap<>();
+        for (int slot = 0; !state.arms.isEmpty() && slot < state.table.slots(); slot++) {
+            HeldArm arm = state.arms.get(slot);
+            if (arm != null && !arm.isOver() && state.table.isLive(slot)) {
+                byGateway.merge(state.table.gatewayId(slot), arm.wordMillis() + 1, Math::max);
             }
         }
+        return byGateway;
     }
 
     private static HeldArm behind(GatewayNews gateway, HeldArm arm) {
-        return isCutOff(gateway)
+        return GatewayConditions.isCutOff(gateway)
                 ? arm.unheard(gateway.getSinceMs())
                 : arm.heard(gateway.getAtMs(), gateway.getCondition() == Condition.CONDITION_CROWDED);
-    }
-
-    static boolean isCutOff(GatewayNews gateway) {
-        return gateway.getCondition() == Condition.CONDITION_SILENT
-                || gateway.getCondition() == Condition.CONDITION_PAUSED;
     }
 }

@@ -11,31 +11,17 @@ import org.harbinger.index.shard.wire.GatewayNews;
 /**
  * What a shard has found wrong beyond the servers, for the operator.
  *
- * @param offenders how many of its sensors have broken an arm
- * @param someOffenders the ids of the first few
  * @param pushAgesMillis by gateway, the age of the latest push of any sensor that cannot be read
  */
 public record FieldFaults(
         List<String> silentGateways,
-        int offenders,
-        List<String> someOffenders,
         List<SensorProblems.SingleFlightCache> problems,
         Map<String, Long> pushAgesMillis) {
-    static final FieldFaults NONE = new FieldFaults(List.of(), 0, List.of(), List.of(), Map.of());
-
-    private static final int MOST_NAMED = 10;
+    static final FieldFaults NONE = new FieldFaults(List.of(), List.of(), Map.of());
 
     static FieldFaults of(ShardState state, SensorProblems problems, long nowMillis) {
         SensorTable table = state.table;
-        int[] offenders = IntStream.range(0, table.mayHave(SensorTable.OFFENDER) ? table.slots() : 0)
-                .filter(slot -> table.isLive(slot) && table.has(slot, SensorTable.OFFENDER))
-                .toArray();
-        return new FieldFaults(
-                silentGateways(state),
-                offenders.length,
-                IntStream.of(offenders).limit(MOST_NAMED).mapToObj(table::id).toList(),
-                problems.current(table),
-                pushAgesMillis(state, nowMillis));
+        return new FieldFaults(silentGateways(state), problems.current(table), pushAgesMillis(state, nowMillis));
     }
 
     private static Map<String, Long> pushAgesMillis(ShardState state, long nowMillis) {

@@ -30,7 +30,7 @@ public final class LostLedgers {
     private static final long UNKNOWN_ENDPOINT = 4;
 
     /** A floor is a time in microseconds. No sensor's own reads and pushes come near this. */
-    private static final long LEAST_LEAPT_SEQ = 1L << 48;
+    static final long LEAST_LEAPT_SEQ = 1L << 48;
 
     private LostLedgers() {}
 
@@ -45,7 +45,20 @@ public final class LostLedgers {
                         .build();
     }
 
-    /** {@code known}, with the ledger and arm that {@code sensor} must be assumed to have. */
+    /** {@code known}, with the whole budget of {@code sensor} spent. */
+    public static Carried.Builder spent(Carried known, Registration sensor) {
+        int cap = RetiredArms.converted(sensor.toBuilder().setCarried(known).build())
+                .getCarried()
+                .getReadCap();
+        int rate = ReadCaps.readsPerHour(
+                sensor.getReadsPerHour(), !sensor.getDevice().isEmpty(), cap);
+        return known.toBuilder()
+                .clearLedgerLost()
+                .clearMissingEpoch()
+                .setDebtMs(Math.max(known.getDebtMs(), Ledger.spentMillis(rate)));
+    }
+
+    /** Before cluster version 10: {@code known}, with the ledger and arm that {@code sensor} must be assumed to have. */
     public static Carried.Builder assumed(Carried known, Registration sensor) {
         Carried.Builder carried = known.toBuilder()
                 .clearLedgerLost()
@@ -69,22 +82,27 @@ public final class LostLedgers {
         boolean assumedAnyway =
                 sensor.getReports() && origin.getEndpoint() != 0 && origin.getUnplacedBoot() == Origin.ANY_BOOT;
         long boot = assumedAnyway ? 0 : origin.getUnplacedBoot();
+        int cap = sensor.getCarried().getReadCap();
+        long assumedMillis = sensor.getReports() || sensor.getCarried().hasReporting()
+                ? debtMillis(sensor.getReadsPerHour(), sensor.getReports())
+                : spent(Carried.newBuilder().setReadCap(cap).build(), sensor).getDebtMs();
         return new Liabilities(
                 lowered ? origin.getBudget() : 0,
                 reporting.getAbandonedArms() + (outOfReach ? 1 : 0),
                 reporting.getOffender(),
-                debtMillis > debtMillis(sensor.getReadsPerHour(), sensor.getReports())
+                debtMillis > assumedMillis
                         ? Math.clamp(Math.ceilDiv(debtMillis, 1_000), 0, Liabilities.MAX_DEBT_SECONDS)
                         : 0,
                 stray || origin.getEndpoint() == 0 ? null : Long.toHexString(origin.getEndpoint()),
-                stray || outOfReach || boot == 0 ? null : Long.toHexString(boot));
+                stray || outOfReach || boot == 0 ? null : Long.toHexString(boot),
+                cap == ReadCaps.NONE ? null : cap);
     }
 
     /** An arm for a greater budget may have been probed since the backup, and each such probe can cost a quiet hour. */
     public static void add(Liabilities saved, Carried.Builder carried, Registration sensor) {
         Reporting.Builder reporting = carried.getReportingBuilder();
         reporting
-                .setAbandonedArms(Math.max(reporting.getAbandonedArms(), saved.abandonedArms()))
+                .setAbandonedArms(Math.max(reporting.getAbandonedArms(), abandonedArms(saved)))
                 .setOffender(sensor.getReports() && (reporting.getOffender() || saved.offender()));
         long debtMillis = Math.max(carried.getDebtMs(), 1_000L * saved.debtSeconds());
         long endpoint = fromHex(saved.armEndpoint());
@@ -115,10 +133,16 @@ public final class LostLedgers {
 
     /** Whether a backup shows more than this cluster knows of a sensor. */
     public static boolean addsTo(Liabilities saved, Liabilities known, boolean reports, boolean mayLackArm) {
-        return saved.abandonedArms() > known.abandonedArms()
+        return abandonedArms(saved) > known.abandonedArms()
                 || saved.debtSeconds() > known.debtSeconds()
                 || (reports && saved.offender() && !known.offender())
                 || (mayLackArm && tellsOfAnArm(saved) && !tellsOfAnArm(known));
+    }
+
+    /** The older rules know no cap, so the room that one leaves counts as that of abandoned arms. */
+    private static int abandonedArms(Liabilities saved) {
+        int room = saved.readCap() == null ? 0 : Sensor.MAX_READS_PER_HOUR - saved.readCap();
+        return saved.abandonedArms() + Math.ceilDiv(room, SharedBudget.ABANDONED_ARM_CONTACTS);
     }
 
     private static boolean tellsOfAnArm(Liabilities owed) {
@@ -148,8 +172,7 @@ public final class LostLedgers {
         if (takesArm) {
             UnseenArms.assume(state, slot);
         }
-        if (owed.getDebtMs()
-                > state.rows().registration(slot, false).getCarried().getDebtMs()) {
+        if (owed.getDebtMs() > state.debtMillis(slot)) {
             state.owe(slot, owed.getDebtMs(), change);
         }
     }
@@ -212,10 +235,12 @@ public final class LostLedgers {
     /** The debt starts once the leader has seen {@code change}. */
     static void spend(ShardState state, int slot, long change) {
         SensorTable table = state.table;
-        long knownMillis = state.rows().registration(slot, false).getCarried().getDebtMs();
-        long assumedMillis = debtMillis(table.readsPerHour(slot), table.has(slot, SensorTable.REPORTS));
+        long knownMillis = state.debtMillis(slot);
+        long assumedMillis = state.hasArms()
+                ? debtMillis(table.readsPerHour(slot), table.has(slot, SensorTable.REPORTS))
+                : Ledger.spentMillis(state.readsPerHour(slot));
         state.owe(slot, Math.max(knownMillis, assumedMillis), change);
-        table.setFlag(slot, SensorTable.REPORTING, true);
+        table.setFlag(slot, SensorTable.REPORTING, state.hasArms());
         state.arms.set(slot, null);
         if (state.saferRules()) {
             restDevice(state, slot, change);
@@ -228,8 +253,7 @@ public final class LostLedgers {
      */
     static void restDevice(ShardState state, int slot, long change) {
         if (!state.table.device(slot).isEmpty()) {
-            long knownMillis =
-                    state.rows().registration(slot, false).getCarried().getDebtMs();
+            long knownMillis = state.debtMillis(slot);
             state.owe(slot, Math.max(knownMillis, Ledger.afterQuietHour(0)), change);
         }
     }
@@ -245,11 +269,6 @@ public final class LostLedgers {
         return reports
                 ? Math.max(Ledger.spentMillis(half), SharedBudget.afterCancel(emptyMillis, 0, budget))
                 : Math.max(Ledger.spentMillis(budget), emptyMillis);
-    }
-
-    /** Whether a sensor counts as armed only because it has not been read since a restore or a recovery. */
-    static boolean isAssumedArmed(ShardState state, int slot) {
-        return state.table.has(slot, SensorTable.REPORTING) && state.arms.get(slot) == null && hasLeapt(state, slot);
     }
 
     /** Whether a restore or a recovery has raised a sensor's numbers. */

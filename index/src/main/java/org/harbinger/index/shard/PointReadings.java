@@ -36,7 +36,7 @@ final class PointReadings {
             planner.onOutcome(slot, seen.value(), askedMillis);
             take(state, slot, seen, Pushes.Use.SETS_VALUE);
         } else if (seen.source() == Source.MEASURED_ON_REQUEST || PointOrder.isLatest(state, slot, seen)) {
-            learn(state, slot, seen, charge.getGateway());
+            learn(state, slot, seen);
             boolean verifies = seen.source() == Source.MEASURED_ON_REQUEST && !table.has(slot, SensorTable.MARKED_OUT);
             ShownReadings.store(
                     state, slot, seen.value(), close.getSeq(), seen.dateMillis(), verifies ? charge.getTickMs() : 0);
@@ -47,11 +47,11 @@ final class PointReadings {
         }
     }
 
-    private static void learn(ShardState state, int slot, Observation seen, String gateway) {
+    private static void learn(ShardState state, int slot, Observation seen) {
         state.contents.planner().onOutcome(slot, seen.value(), seen.dateMillis());
         // Otherwise the forecast rests on a push from after the probe was sent.
         if (!state.pushNumbers.isWaiting(slot) || seen.dateMillis() >= PointOrder.historyMillis(state, slot, seen)) {
-            Readings.teach(state, slot, seen, gateway);
+            Readings.teach(state, slot, seen);
         }
     }
 
@@ -68,8 +68,6 @@ final class PointReadings {
             return false;
         }
         long madeMillis = Readings.madeMillis(report, heardMillis);
-        state.contents.planner().onReport(slot, seen.value(), madeMillis);
-        state.armedOdds.test(slot, seen.value(), madeMillis, true);
         long takenMillis = Math.max(seen.dateMillis(), PointOrder.readingMillis(state, slot, seen) + 1);
         Forecaster forecaster = state.contents.forecaster();
         long historyMillis = PointOrder.historyMillis(state, slot, seen);

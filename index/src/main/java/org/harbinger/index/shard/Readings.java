@@ -117,7 +117,7 @@ public final class Readings {
         } else {
             planner.onOutcome(slot, seen.value(), seen.dateMillis());
             if (news) {
-                teach(state, slot, seen, charge.getGateway());
+                teach(state, slot, seen);
             }
             boolean verifies = measured
                     && requireNonNull(state.newest.get(slot)).says(seen.value())
@@ -140,13 +140,10 @@ public final class Readings {
     }
 
     /** Gives the forecasts a value that a probe brought. */
-    static void teach(ShardState state, int slot, Observation seen, String gateway) {
+    static void teach(ShardState state, int slot, Observation seen) {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
         HeldArm arm = state.arms.get(slot);
-        if (arm != null && arm.wasWatched()) {
-            state.armLosses.note(gateway, state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
-        }
         // Silence has chosen the value of a sensor that was free to report. A read of a muted one is a fair sample.
         if (arm != null && arm.wasWatched() && !(state.saferRules() && arm.isMuted(takenMillis))) {
             state.contents.forecaster().observe(slot, value, takenMillis);
@@ -172,8 +169,6 @@ public final class Readings {
             return false;
         }
         long madeMillis = madeMillis(report, heardMillis);
-        state.contents.planner().onReport(slot, seen.value(), madeMillis);
-        state.armedOdds.test(slot, seen.value(), madeMillis, true);
         // Its number has shown that it follows the last reading.
         long takenMillis = order == Order.LATER
                 ? requireNonNull(state.newest.get(slot)).when().earliestMillis()

@@ -66,8 +66,9 @@ final class Registrar {
     }
 
     List<RowResult> place(Place command) {
-        return published(
-                command.getRowsList().stream().map(row -> place(row, command)).toList());
+        return published(command.getRowsList().stream()
+                .map(row -> place(state.hasArms() ? row : RetiredArms.converted(row), command))
+                .toList());
     }
 
     List<RowResult> freeze(Freeze command) {
@@ -134,7 +135,7 @@ final class Registrar {
         if (slot == SensorTable.NO_SLOT) {
             arrive(row, command);
             ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
-            spendIfShared(row);
+            settleLedger(row);
             return OK;
         }
         if (!state.isWritable(table.cell(slot))) {
@@ -175,7 +176,7 @@ final class Registrar {
             state.unvouch(table.slotOf(row.getId()));
         }
         keepOutOfServiceTime(table.slotOf(row.getId()), outOfService, command.getAtMs());
-        spendIfShared(row);
+        settleLedger(row);
         forgetUntil(table.slotOf(row.getId()), row.getElsewhereUntilMs());
         return OK;
     }
@@ -214,9 +215,14 @@ final class Registrar {
         }
     }
 
-    private void spendIfShared(Registration row) {
-        if (state.saferRules() && row.hasOwed()) {
+    private void settleLedger(Registration row) {
+        if (!state.hasArms() && row.hasOwed()) {
+            ReadCaps.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
+        } else if (state.saferRules() && row.hasOwed()) {
             LostLedgers.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
+        }
+        if (row.getClearsReadCap()) {
+            ReadCaps.clear(state, table.slotOf(row.getId()), change);
         }
         if (row.getRestsAnHour()) {
             LostLedgers.restDevice(state, table.slotOf(row.getId()), change);

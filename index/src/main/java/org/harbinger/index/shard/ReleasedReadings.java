@@ -128,8 +128,6 @@ final class ReleasedReadings {
         contents.planner().onOutcome(slot, value, takenMillis);
         HeldArm arm = state.arms.get(slot);
         if (arm != null && arm.wasWatched()) {
-            state.armLosses.note(
-                    charge.getGateway(), state.armedOdds.test(slot, value, takenMillis, false), takenMillis);
             contents.forecaster().observe(slot, value, takenMillis);
         } else {
             contents.forecaster().learn(slot, value, takenMillis, learningRules(close));
@@ -155,8 +153,6 @@ final class ReleasedReadings {
             doubtWordUnlessLater(table, slot, report, madeMillis, heardMillis);
             return false;
         }
-        state.contents.planner().onReport(slot, value, madeMillis);
-        state.armedOdds.test(slot, value, madeMillis, true);
         long afterMillis = isMisdated(state, slot, report, heardMillis) ? 0 : table.takenAtMillis(slot);
         long takenMillis = Math.max(earliestMillis, afterMillis + 1);
         if (madeMillis > historyMillis(state, slot, report, heardMillis)) {

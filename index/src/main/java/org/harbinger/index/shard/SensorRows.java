@@ -26,6 +26,7 @@ record SensorRows(
         long tickMillis,
         SensorTable table,
         NarrowColumn modelVersions,
+        NarrowColumn readCaps,
         Map<String, OpenCharge> openCharges,
         Map<String, ShardState.Unanchored> unanchored,
         Arms arms,
@@ -56,9 +57,9 @@ record SensorRows(
         if (!table.isLive(slot)) {
             return row;
         }
-        ShardState.Unanchored waiting = unanchored.get(id);
         Carried.Builder carried = Carried.newBuilder()
-                .setDebtMs(waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis))
+                .setDebtMs(debtMillis(slot))
+                .setReadCap((int) readCaps.get(slot))
                 .setLastSeq(table.lastSeq(slot) + pushNumbers.taken(slot))
                 .setKind(kind)
                 .setModelVersion((int) modelVersions.get(slot))
@@ -137,6 +138,11 @@ record SensorRows(
                 return kept.length;
             }
         };
+    }
+
+    long debtMillis(int slot) {
+        ShardState.Unanchored waiting = unanchored.isEmpty() ? null : unanchored.get(table.id(slot));
+        return waiting != null ? waiting.debtMillis() : Math.max(0, table.fullAtMillis(slot) - tickMillis);
     }
 
     static TimeInterval interval(Interval stored) {

@@ -95,7 +95,6 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
                 .setCalibration(ByteString.copyFrom(state.contents.forecaster().exportCalibration()))
                 .setPlanner(ByteString.copyFrom(state.contents.planner().exportState()))
                 .addAllGateways(state.gateways.values())
-                .setArmUnreliability(state.arms.isEmpty() ? 0 : state.armedOdds.unreliability())
                 .setKindModel(state.kindModel);
         state.contents.movers().all().stream()
                 .filter(mover -> holds(

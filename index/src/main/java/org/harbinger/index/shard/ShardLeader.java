@@ -3,7 +3,6 @@ package org.harbinger.index.shard;
 import java.util.concurrent.Executor;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.search.LeaderTimestamp;
-import org.harbinger.index.shard.wire.Crossing;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,4 @@ public interface ShardLeader {
 
     /** The log has closed this sensor's charge. */
     void closed(String id);
-
-    /** The log has dealt with a crossing. */
-    void crossed(Crossing crossing, Arming.Fate fate);
 }

@@ -10,10 +10,8 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.ArmedOdds;
 import org.harbinger.core.arm.Arms;
 import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.arm.LossWatch;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.forecast.LearningRules;
@@ -38,7 +36,6 @@ import org.harbinger.index.shard.wire.ShardTime;
 import org.harbinger.index.shard.wire.StateHeader;
 import org.harbinger.index.shard.wire.Successor;
 import org.harbinger.index.shard.wire.UploadKindModel;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that an open shard replicates. Only the group's loop may use it, apart from {@link #contents}. The
@@ -73,10 +70,10 @@ public final class ShardState {
     /** Its machine gives it its own, which outlasts a rebuild. */
     ReplacedReadings replaced = new ReplacedReadings();
 
-    final Arms arms = new Arms();
-    final ArmedOdds armedOdds;
-    /** Not stored, so replicas may differ. Only the leader acts on it, and through the log. */
-    final LossWatch armLosses = new LossWatch();
+    /** 0 for a sensor that has none. See {@link ReadCaps}. */
+    final NarrowColumn readCaps;
+    /** Empty from cluster version 10. */
+    Arms arms = new Arms();
     /** The leader's latest report on each gateway. */
     final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
 
@@ -101,19 +98,14 @@ public final class ShardState {
         Kind kind = KindSpecs.kind(kindSpec);
         table = new SensorTable(header.getRows());
         modelVersions = new NarrowColumn(header.getRows());
+        readCaps = new NarrowColumn(header.getRows());
         pushNumbers = new PushNumbers(table, header.getRows());
         uplinks = new UplinkSchedules(header.getRows());
         newest = new NewestColumn(header.getRows());
         Forecaster forecaster = new Forecaster(kind, table);
-        armedOdds = new ArmedOdds(kind, arms, forecaster);
-        if (header.getArmUnreliability() > 0) {
-            armedOdds.setUnreliability(header.getArmUnreliability());
-        }
-        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, armedOdds, forecaster::lastValue));
-        search.evidence().setStretch(armedOdds);
+        ShardSearch search = new ShardSearch(table, new ServiceOdds(table, forecaster, forecaster::lastValue));
         Planner planner = new Planner(kind, table, forecaster, search, random);
-        planner.setExposure(armedOdds::exposureMillis);
-        planner.setAssumedArmed(slot -> LostLedgers.isAssumedArmed(this, slot));
+        planner.setLossMillis(() -> time().getSeqFloor() / 1_000);
         planner.setUplinks(uplinks);
         ShardInfo info = header.getInfo();
         contents = new Contents(
@@ -162,14 +154,6 @@ public final class ShardState {
         return Collections.unmodifiableMap(openCharges);
     }
 
-    public @Nullable HeldArm arm(int slot) {
-        return arms.get(slot);
-    }
-
-    public LossWatch armLosses() {
-        return armLosses;
-    }
-
     public GatewayNews gateway(String id) {
         return gateways.getOrDefault(id, GatewayNews.getDefaultInstance());
     }
@@ -181,7 +165,24 @@ public final class ShardState {
 
     /** The part of a sensor's budget that is for reads. */
     public int readsPerHour(int slot) {
-        return ArmBudgets.readsPerHour(this, slot);
+        return hasArms()
+                ? ArmBudgets.readsPerHour(this, slot)
+                : ReadCaps.readsPerHour(
+                        table.readsPerHour(slot), !table.device(slot).isEmpty(), readCap(slot));
+    }
+
+    int readCap(int slot) {
+        return (int) readCaps.get(slot);
+    }
+
+    /** How long until a sensor's bucket is full again, from the last tick. */
+    long debtMillis(int slot) {
+        return rows().debtMillis(slot);
+    }
+
+    /** Whether entries are still applied as 0.4.0 applies them, arms included. */
+    boolean hasArms() {
+        return !uses(ClusterVersion.RELEASE_0_5);
     }
 
     /** Whether some ledger is waiting for a fresh tick, or some move for a date. */
@@ -222,6 +223,7 @@ public final class ShardState {
 
     private void takeRulesOfVersion10() {
         rulesVersion = ClusterVersion.RELEASE_0_5.number();
+        RetiredArms.retire(this);
         IntStream.range(0, table.slots())
                 .filter(table::isLive)
                 .forEach(slot -> ReadingOrder.withholdIfDisputed(this, slot));
@@ -267,6 +269,7 @@ public final class ShardState {
         Carried carried = row.getCarried();
         boolean sameKind = carried.getKind().equals(kindSpec.getName());
         modelVersions.set(slot, sameKind ? carried.getModelVersion() : 0);
+        readCaps.set(slot, carried.getReadCap());
         setChargeSeq(slot, Math.max(carried.getLastSeq(), time.getSeqFloor()));
         installPushed(slot, carried, sameKind);
         if (carried.hasOpenCharge()) {
@@ -365,7 +368,7 @@ public final class ShardState {
 
     /** Marks whether a slot's gateway can be reached. */
     void followGateway(int slot) {
-        table.setFlag(slot, SensorTable.CUT_OFF, Arming.isCutOff(gateway(table.gatewayId(slot))));
+        table.setFlag(slot, SensorTable.CUT_OFF, GatewayConditions.isCutOff(gateway(table.gatewayId(slot))));
     }
 
     /** Stops taking a sensor's silence as evidence, back to its last observation. */
@@ -434,6 +437,7 @@ public final class ShardState {
                 time.getTickMs(),
                 table,
                 modelVersions,
+                readCaps,
                 openCharges,
                 unanchored,
                 arms,
@@ -451,6 +455,7 @@ public final class ShardState {
                 time.getTickMs(),
                 table.frozenCopy(),
                 modelVersions.copy(),
+                readCaps.copy(),
                 new HashMap<>(openCharges),
                 new HashMap<>(unanchored),
                 arms.copy(),

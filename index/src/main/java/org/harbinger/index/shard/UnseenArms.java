@@ -49,7 +49,7 @@ public final class UnseenArms {
 
     /** The sensor's next probe then carries an arm or a cancel, whose outcome {@link ArmBudgets} acts on. */
     static void assume(ShardState state, int slot) {
-        if (!state.saferRules()) {
+        if (!state.saferRules() || !state.hasArms()) {
             return;
         }
         SensorTable table = state.table;

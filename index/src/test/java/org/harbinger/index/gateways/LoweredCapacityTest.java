@@ -24,7 +24,7 @@ class LoweredCapacityTest {
         cluster.await(cluster.registry().put(new Sensor("d", dock.kind(), "north", 51.5, -0.12, "", 10, 30, false)));
         Sensor far = Sensor.of("far", TestCluster.KIND, "south", 10, 10);
         for (int change = 0; change < 500; change++) {
-            cluster.await(cluster.registry().put(far.withReports(change % 2 == 0)));
+            cluster.await(cluster.registry().put(TestCluster.named(far, "n" + change % 2)));
         }
         String leader = cluster.status().groups().stream()
                 .filter(group -> group.holds().equals(TestCluster.KIND))

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.harbinger.api.Label;
@@ -22,12 +21,12 @@ import org.harbinger.core.geo.Cells;
 import org.harbinger.index.ArmedDocks;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Futures;
-import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.protocol.Relay;
 import org.harbinger.protocol.wire.Arming;
 import org.harbinger.protocol.wire.Outcome;
 import org.harbinger.protocol.wire.Report;
 import org.harbinger.protocol.wire.Request;
+import org.harbinger.protocol.wire.Result;
 import org.harbinger.runtime.Host;
 import org.harbinger.runtime.Network;
 import org.harbinger.runtime.Peer;
@@ -41,35 +40,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RogueGatewayTest {
     private final TestCluster cluster = new TestCluster(5, 3);
     private final ArmedDocks docks = new ArmedDocks(cluster.sim);
-    private final Sensor northern =
-            Sensor.of("n", TestCluster.KIND, "north", 51.5, -0.12).withReports(true);
-    private final Sensor southern =
-            Sensor.of("s", TestCluster.KIND, "south", 51.51, -0.12).withReports(true);
+    private final Sensor northern = Sensor.of("n", TestCluster.KIND, "north", 51.5, -0.12);
+    private final Sensor southern = Sensor.of("s", TestCluster.KIND, "south", 51.51, -0.12);
     private final List<Request> requests = new ArrayList<>();
 
     @BeforeEach
     void register() {
         cluster.await(cluster.registry().putAll(List.of(northern, southern)));
         cluster.settle();
-    }
-
-    @Test
-    void shouldNotConvictASensorOnTheWordOfAnotherGatewayOrOneThatHoldsNoArm() {
-        Sensor unarmed = Sensor.of("u", TestCluster.KIND, "south", 52, 0);
-        cluster.await(cluster.registry().put(unarmed));
-        cluster.radios = _ -> docks;
-        cluster.gateway("north").crash();
-        cluster.startGateway("north");
-        restartAltering("south", report -> report.addCrossings(broken(northern)).addCrossings(broken(unarmed)));
-        for (int second = 0; second < 60; second += 5) {
-            cluster.search("s0", TestCluster.nearby());
-            cluster.runSeconds(5);
-        }
-        cluster.demand(northern);
-        cluster.runSeconds(30);
-
-        assertThat(docks.dock("n").arm.getEdgesList()).containsExactly(4.5);
-        assertThat(cluster.status().problems()).isEmpty();
     }
 
     @Test
@@ -85,33 +63,28 @@ class RogueGatewayTest {
         assertThat(cluster.transmissions).containsKey("n");
     }
 
-    /** A gateway is told of each crossing that the log has dealt with, so that counts what reached the log. */
     @Test
-    void shouldLetFewOfAFloodOfCrossingsIntoTheLog() {
-        cluster.radios = _ -> docks;
-        Outcome.Builder stray = Outcome.newBuilder().setKey(Cells.of(51.5, -0.12));
-        List<Outcome> flood = new ArrayList<>(Collections.nCopies(5_000, stray.build()));
-        flood.addFirst(stray.setSensor("x".repeat(10_000)).build());
-        restartAltering("south", report -> report.addAllCrossings(requests.size() < 12 ? flood : List.of()));
-        for (int second = 0; second < 60; second += 5) {
-            cluster.search("s0", TestCluster.nearby());
-            cluster.runSeconds(5);
-        }
+    void shouldTakeNoCrossing() {
+        Outcome.Builder crossing = Outcome.newBuilder()
+                .setSensor("s")
+                .setSeq(2)
+                .setResult(Result.RESULT_STALE_READING)
+                .setValue(3)
+                .setAgeMs(0)
+                .setKey(Cells.of(southern.lat(), southern.lon()));
+        cluster.demand(southern);
+        restartAltering("south", report -> report.addAllCrossings(Collections.nCopies(5_000, crossing.build())));
+        cluster.runSeconds(60);
 
-        assertThat(requests.stream().mapToInt(Request::getSavedCount).max().orElseThrow())
-                .isBetween(1, 3 * 1_024);
-        assertThat(requests.stream().flatMap(request -> request.getSavedList().stream()))
-                .allMatch(saved -> saved.getSensor().isEmpty());
+        assertThat(requests).isNotEmpty().allMatch(request -> !request.hasWatch() && request.getSavedCount() == 0);
+        assertThat(cluster.await(cluster.registry().get("s")).reading().value()).isEqualTo(7);
         assertThat(cluster.demand(northern).rows().label(0)).isEqualTo(Label.VERIFIED_MATCH);
     }
 
-    /** A lost ledger counts as armed, and such a gateway could never carry the cancel. */
     @Test
-    void shouldGiveTheWholeBudgetBackAfterARestoreBehindAGatewayThatCannotArm() {
+    void shouldGiveTheWholeBudgetBackAfterARestore() {
         Sensor plain = Sensor.of("p", TestCluster.KIND, "south", 52, 0);
         cluster.await(cluster.registry().put(plain));
-        restartAltering("south", report -> report.setCanArm(false));
-        cluster.runSeconds(15); // Until the leader hears of that boot, the gateway may have armed the sensor.
         cluster.await(cluster.admin().markRestore(true));
         cluster.await(cluster.admin().beginRestore(0));
         cluster.await(cluster.admin().markRestore(false));
@@ -123,20 +96,18 @@ class RogueGatewayTest {
         assertThat(cluster.transmissions.get("p")).hasSizeBetween(20, 30);
     }
 
-    /** Numbers at their extremes in any field, also in answers to real probes and reports under real arms. */
+    /** Numbers at their extremes in any field, also in answers to real probes. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void shouldServeTheOtherGatewayWhateverNumbersOneReports(int seed) {
         Random random = new Random(seed);
         List<Sensor> own = IntStream.range(0, 30)
-                .mapToObj(n -> Sensor.of("s" + n, TestCluster.KIND, "south", 51.5 + n * 1e-4, -0.121)
-                        .withReports(true))
+                .mapToObj(n -> Sensor.of("s" + n, TestCluster.KIND, "south", 51.5 + n * 1e-4, -0.121))
                 .toList();
         cluster.await(cluster.registry().putAll(own));
         cluster.radios = _ -> docks;
         restartAltering("south", report -> {
             report.getOutcomesBuilderList().forEach(outcome -> spoil(outcome, 0.1, random));
-            report.getCrossingsBuilderList().forEach(crossing -> spoil(crossing, 0.15, random));
             report.addCrossings(spoil(broken(northern), 0.3, random));
             spoil(report, 0.003 * (seed % 3), random);
         });
@@ -152,8 +123,8 @@ class RogueGatewayTest {
         cluster.await(cluster.registry().put(unspent));
         cluster.runSeconds(10);
 
-        assertThat(requests.stream().flatMap(request -> request.getSavedList().stream()))
-                .anyMatch(saved -> saved.getSensor().startsWith("s"));
+        assertThat(requests.stream().flatMap(request -> request.getProbesList().stream()))
+                .anyMatch(probe -> probe.getSensor().startsWith("s"));
         assertThat(cluster.running()).hasSize(3);
         Rows rows = cluster.demand(unspent).rows();
         assertThat(rows.label(0)).isEqualTo(Label.VERIFIED_MATCH);
@@ -204,54 +175,6 @@ class RogueGatewayTest {
                 .setSeq(1)
                 .setArming(Arming.ARMING_BROKEN)
                 .setKey(Cells.of(sensor.lat(), sensor.lon()));
-    }
-
-    /** Only a charge leaves room for the numbers of an arm's reports, and none comes before this arm is abandoned. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldNumberAReadAboveTheReportsOfADeadGatewayBehindOneThatCannotArm(boolean removed) {
-        restartAltering("south", report -> report.setCanArm(false));
-        cluster.radios = _ -> docks;
-        cluster.gateway("north").crash();
-        cluster.startGateway("north");
-        ArmedDocks.Dock dock = docks.dock("n");
-        demandUntil(northern, () -> dock.arm.getEdgesCount() > 0);
-        long readSeq = shownSeq();
-        dock.report(Reply.fresh(3));
-        cluster.runSeconds(5);
-        assertThat(shownSeq()).isEqualTo(readSeq + 1);
-
-        cluster.gateway("north").crash();
-        Sensor plain = Sensor.of("n", TestCluster.KIND, "south", 51.5, -0.12);
-        Sensor paused =
-                new Sensor("n", plain.kind(), "south", 51.5, -0.12, "", 0, 30, true, false, false, plain.attributes());
-        cluster.await(cluster.registry().put(paused));
-        cluster.await(cluster.admin().deleteGateway("north"));
-        cluster.runSeconds(330);
-        if (removed) {
-            cluster.await(cluster.registry().delete("n"));
-        }
-        cluster.await(cluster.registry().put(plain));
-        demandUntil(
-                plain, () -> cluster.transmissions.getOrDefault("n", List.of()).size() >= 2);
-
-        List<TestCluster.Transmission> reads = cluster.transmissions.get("n");
-        assertThat(reads.getFirst().seq()).isGreaterThan(readSeq + 1);
-        assertThat(reads.get(1).seq())
-                .as("the number of a read that no longer leaves room for an arm")
-                .isEqualTo(reads.getFirst().seq() + 1);
-    }
-
-    private void demandUntil(Sensor sensor, BooleanSupplier done) {
-        for (int step = 0; step < 120 && !done.getAsBoolean(); step++) {
-            cluster.search("s0", TestCluster.nearby());
-            cluster.demand(sensor);
-            cluster.runSeconds(20);
-        }
-    }
-
-    private long shownSeq() {
-        return cluster.await(cluster.registry().get("n")).reading().seq();
     }
 
     private void restartAltering(String gateway, Consumer<Report.Builder> alter) {

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.harbinger.api.Label;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.ledger.Ledger;
-import org.harbinger.index.ArmedDocks;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.protocol.Radio;
@@ -88,31 +87,6 @@ class SensorProblemsTest {
         assertThat(offers).isBetween(4, 20);
         assertThat(cluster.await(cluster.registry().get("d")).readsLeft()).isEqualTo(Ledger.BURST);
         assertThat(problems()).singleElement().asString().contains("the read was not sent", "Sensors: d.");
-    }
-
-    @Test
-    void shouldKeepNothingBackForAnArmThatWentToAGatewayThatDoesNotKnowItsSensor() {
-        ArmedDocks south = new ArmedDocks(cluster.sim);
-        restart("north", withNoSensors());
-        restart("south", south);
-        cluster.await(cluster.registry().put(sensor.withReports(true)));
-        demandFor(sensor, 120);
-        assertThat(cluster.await(cluster.registry().charges("d")).mayHoldArm()).isFalse();
-
-        int offersToNorth = offers;
-        Sensor corrected =
-                Sensor.of("d", TestCluster.KIND, "south", 51.5, -0.12).withReports(true);
-        cluster.await(cluster.registry().put(corrected));
-        demandFor(corrected, 7_200);
-
-        assertThat(offers).as("no cancel is sent").isEqualTo(offersToNorth);
-        assertThat(problems()).isEmpty();
-        assertThat(south.dock("d").arm.getEdgesList()).isNotEmpty();
-        List<Long> contacts = south.dock("d").contactMillis;
-        for (int i = 30; i < contacts.size(); i++) {
-            assertThat(Duration.ofMillis(contacts.get(i) - contacts.get(i - 30)))
-                    .isGreaterThan(Duration.ofHours(1));
-        }
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.harbinger.api.Area;
 import org.harbinger.api.Gateway;
-import org.harbinger.api.Label;
 import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
@@ -40,22 +39,6 @@ class SecondClusterTest {
             .withWaitMillis(0);
     private final Host spareHost = cluster.sim.addMachine("t0", Role.SERVER, 2).boot();
     private final IndexNode spare = IndexNode.start(spareHost, new NodeConfig("t0", "t0:1", "", "", Map.of()));
-
-    @Test
-    void shouldNotTrustAnArmThatTheSpareHasCancelled() {
-        serve(plain.withReports(true));
-        assertThat(dock.arm.getEdgesList()).containsExactly(4.5);
-        restoreOnTheSpare(false);
-        askFor(900);
-        verifyOnTheSpare();
-
-        dock.set(0);
-        askFor(2 * 3_600);
-
-        assertThat(cluster.search("s0", atLeastFive).rows().label(0))
-                .as("a dock that has been empty for twice its max_age_s")
-                .isNotEqualTo(Label.PREDICTED_MATCH);
-    }
 
     @Test
     void shouldKeepToThirtyContactsAnHour() {

@@ -57,7 +57,7 @@ class HeapGuardTest {
 
         untilRefused(sensors.size() / BATCH, batch -> putAll(batch, n -> wordy(sensors.get(n))));
 
-        cluster.await(cluster.registry().put(sensors.getLast().withReports(true)));
+        cluster.await(cluster.registry().put(sensors.getLast().withDevice("", 20)));
         assertThat(cluster.await(cluster.registry().delete("d0"))).isTrue();
     }
 

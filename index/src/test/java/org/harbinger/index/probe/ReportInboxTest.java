@@ -20,11 +20,11 @@ class ReportInboxTest {
             .build();
 
     @Test
-    void aReportKeepsItsStatusAndOnlyItsFirstOutcomesAndCrossings() throws IOException {
+    void aReportKeepsItsStatusAndOnlyItsFirstOutcomes() throws IOException {
         Report read = Reports.parse(FLOOD.toByteArray());
 
         assertThat(read.getOutcomesCount()).isEqualTo(4_096);
-        assertThat(read.getCrossingsCount()).isEqualTo(512);
+        assertThat(read.getCrossingsCount()).isZero();
         assertThat(read.getReportsHeard()).isEqualTo(7);
     }
 

@@ -42,7 +42,7 @@ class FirstAnswerOutOfServiceTest {
         cluster.runSeconds(60);
         assertThat(cluster.transmissions.get(dock.id())).hasSizeGreaterThan(1);
         for (int change = 0; change < 500; change++) {
-            cluster.await(cluster.registry().put(dock.withReports(change % 2 == 0)));
+            cluster.await(cluster.registry().put(TestCluster.named(dock, "n" + change % 2)));
         }
         cluster.await(cluster.registry().delete(dock.id()));
         cluster.register(10);

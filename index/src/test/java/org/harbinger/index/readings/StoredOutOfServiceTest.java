@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.index.ArmedDocks;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Tag;
@@ -55,33 +54,6 @@ class StoredOutOfServiceTest {
 
         assertThat(rows.label(0)).isEqualTo(Label.PREDICTED_MATCH);
         assertThat(rows.ageSeconds(0)).isBetween(10, 12);
-    }
-
-    @Test
-    void shouldCountTheTimeForWhichAGatewayHeldAReport() {
-        ArmedDocks docks = new ArmedDocks(cluster.sim);
-        cluster.radios = _ -> docks;
-        cluster.gateway("north").crash();
-        cluster.startGateway("north");
-        cluster.await(cluster.registry().put(dock.withReports(true)));
-        for (int second = 0; second < 600; second += 5) {
-            cluster.search("s0", TestCluster.nearby());
-            cluster.runSeconds(5);
-        }
-        cluster.demand(dock);
-        cluster.runSeconds(5);
-        // Or a read would bring a newer observation.
-        cluster.await(cluster.registry()
-                .put(new Sensor("d", dock.kind(), "north", dock.lat(), dock.lon(), "", 0, 30, true).withReports(true)));
-        cluster.machine("s0").crash();
-        docks.dock("d").report(Reply.OUT_OF_SERVICE);
-        cluster.runSeconds(1_200);
-        cluster.start("s0");
-        cluster.runSeconds(15);
-
-        Rows rows = cluster.search("s0", TestCluster.nearby()).rows();
-        assertThat(rows.probability(0)).isZero();
-        assertThat(rows.ageSeconds(0)).isBetween(1_215, 1_240);
     }
 
     private Rows afterAnswering(long ageMillis, int secondsAfterReading) {

@@ -31,7 +31,7 @@ class IntactShardsTest {
         List<CompletableFuture<?>> writes = new ArrayList<>();
         // The writes are staggered, so that the survivor stops at a different step of each.
         for (Sensor one : sensors) {
-            writes.add(writer.registry().put(one.withReports(true)));
+            writes.add(writer.registry().put(TestCluster.named(one, "changed")));
             cluster.sim.runFor(Duration.ofMillis(1));
         }
         cluster.machine(survivor).crash();
@@ -49,7 +49,8 @@ class IntactShardsTest {
 
         cluster.await(cluster.admin().forceRecovery(stranded.lost()));
 
-        cluster.assertHolds(sensors.stream().map(one -> one.withReports(true)).toList());
+        cluster.assertHolds(
+                sensors.stream().map(one -> TestCluster.named(one, "changed")).toList());
         assertThat(cluster.listAll())
                 .filteredOn(one -> one.reading() == null)
                 .extracting(one -> one.sensor().id())

@@ -98,13 +98,13 @@ class RebuiltDirectoryTest {
     void shouldKeepAChangeThatIsAcknowledgedWhileTheRecoveryRuns() {
         loseThePartition();
         List<Sensor> changed =
-                sensors.stream().map(one -> one.withReports(true)).toList();
+                sensors.stream().map(one -> TestCluster.named(one, "changed")).toList();
 
         recoverWhileAClientKeepsSaving(changed);
 
         assertThat(cluster.await(cluster.registry()
                         .getAll(changed.stream().map(Sensor::id).toList(), false)))
-                .filteredOn(found -> !found.sensor().reports())
+                .filteredOn(found -> !found.sensor().name().equals("changed"))
                 .extracting(found -> found.sensor().id())
                 .as("sensors whose acknowledged change is gone")
                 .isEmpty();

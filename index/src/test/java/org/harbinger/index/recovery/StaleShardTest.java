@@ -77,22 +77,8 @@ class StaleShardTest {
         cluster.runSeconds(60);
         assertThat(cluster.transmissions.get(giver.id())).hasSize(1);
         contactsInABusyHour(giver, taker);
-        assertThat(cluster.transmissions.get(taker.id())).hasSizeBetween(18, 20);
-        assertThat(cluster.transmissions.get(giver.id()))
-                .as("reads after a lowered budget's quiet hour")
-                .hasSize(1);
-    }
-
-    /** The lost entries may have taken the giver off the device and armed it, and that arm can make five contacts. */
-    @Test
-    void shouldLeaveRoomForAnUnseenArmInTheSharesOfIntactShardsToo() {
-        turnBackAShare();
-        recover();
-        cluster.runSeconds(3_700);
-        contactsInABusyHour(giver, taker);
-        cluster.runSeconds(2_000);
-
-        assertThat(contactsInABusyHour(giver, taker)).isBetween(20, 25);
+        assertThat(cluster.transmissions.get(taker.id())).hasSizeBetween(23, 25);
+        assertThat(cluster.transmissions.get(giver.id())).hasSizeBetween(4, 5);
     }
 
     @Test

@@ -39,35 +39,34 @@ class EveryFieldTest {
 
     /** No one sensor can have every field. */
     private static final List<String> SENSORS = List.of("""
-            id: "read" reports: true carried {
+            id: "read" carried {
               debt_ms: 80000000 last_seq: 90 kind: "bike-dock" model_version: 3 misses: 2 model_outdated: true
               reading { value: 7 seq: 88 taken_at_ms: LATELY }
               stay { since_ms: EARLIER start { lat: 51.50001 lon: -0.12 } nudged_at_ms: EARLIER
                 visited { lat: 51.50003 lon: -0.12 } }
               pushed { as_of_ms: LATELY numbers: 2 last_ms: LATELY period_ms: 600000 trust: 2 second_taken: true }
-              reporting { may_hold_arm: true offender: true abandoned_arms: 1 unseen_arm: 4
-                origin { gateway: "north" budget: 30 failed_tries: 1 endpoint: 5 unplaced_boot: 6 } }
+              read_cap: 3
               newest { source: 1 when { earliest_ms: LATELY latest_ms: LATELY } value: 7 disputed: true }
             }""", """
             id: "unread" device: "post" out_of_service: true carried {
               debt_ms: 80000000 last_seq: 5 kind: "bike-dock" answered_out: true missed_since_out: true moved_at_ms: EARLIER stay { since_ms: EARLIER }
               out_of_service_at { earliest_ms: LATELY latest_ms: LATELY }
-              reporting { unseen_arm: 1 }
+              read_cap: 25
             }""");
 
     /** Notes for a shard as it places a sensor, which it does not store. */
     private static final String NOTES = "was_shared heeds_floor elsewhere_until_ms rests_an_hour is_new carried.place"
-            + " carried.ledger_lost carried.missing_epoch carried.stepped_at_ms owed";
+            + " carried.ledger_lost carried.missing_epoch carried.stepped_at_ms owed clears_read_cap";
 
-    /** What cannot be planted: placing a sensor clears it, or it lasts only while a contact or an arm is under way. */
+    /** What cannot be planted: it is from before cluster version 10, or it lasts only while a contact is under way. */
     private static final String PASSING =
-            "carried.open_charge carried.reporting.unarmable carried.reporting.arm carried.pushed.waiting carried.pushed.report";
+            "reports carried.reporting carried.open_charge carried.pushed.waiting carried.pushed.report";
 
     private static final List<String> NEVER_FALL = List.of("version", "carried.last_seq");
 
-    /** After a restore or a recovery, numbers leap, any sensor may hold an arm, and an "out of service" has only a latest date. */
-    private static final String DOUBTED = "carried.last_seq carried.reading.seq carried.pushed.numbers"
-            + " carried.reporting.may_hold_arm carried.out_of_service_at ";
+    /** After a restore or a recovery, numbers leap, and an "out of service" has only a latest date. */
+    private static final String DOUBTED =
+            "carried.last_seq carried.reading.seq carried.pushed.numbers" + " carried.out_of_service_at ";
 
     private static final String SAID =
             "carried.reading carried.model carried.model_outdated carried.misses carried.answered_out"
@@ -192,10 +191,7 @@ class EveryFieldTest {
         backup.restoreInto(next);
 
         // The stay has the date of the last move too.
-        assertChangedAtMost(
-                next,
-                DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms"
-                        + " carried.reporting.origin.failed_tries");
+        assertChangedAtMost(next, DOUBTED + SCHEDULE + "version carried.model_version carried.moved_at_ms");
     }
 
     @Test
@@ -232,7 +228,7 @@ class EveryFieldTest {
                 10,
                 true,
                 id.equals("unread"),
-                id.equals("read"),
+                false,
                 Map.of("note", note),
                 id.equals("unread") ? "post" : "");
     }

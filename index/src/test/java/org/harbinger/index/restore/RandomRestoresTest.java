@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Docks that apps want read all the time are armed, moved and removed, while the cluster is restored and recovered again
+ * Docks that apps want read all the time are changed, moved and removed, while the cluster is restored and recovered again
  * and again. {@code -Drecoveries.seeds=N} tries more seeds.
  */
 class RandomRestoresTest {
@@ -130,7 +130,11 @@ class RandomRestoresTest {
         if (random.nextInt(4) == 0) {
             cluster.await(cluster.registry().delete(old.id()));
         }
-        sensors.set(n, random.nextBoolean() ? somewhere(old.id()) : old.withReports(!old.reports()));
+        sensors.set(
+                n,
+                random.nextBoolean()
+                        ? somewhere(old.id())
+                        : TestCluster.named(old, old.name().isEmpty() ? "changed" : ""));
         cluster.await(cluster.registry().put(sensors.get(n)));
     }
 
@@ -148,7 +152,6 @@ class RandomRestoresTest {
 
     private Sensor somewhere(String id) {
         Sensor place = TestCluster.sensor(id, random);
-        return Sensor.of(id, TestCluster.KIND, "north", place.lat(), place.lon())
-                .withReports(random.nextBoolean());
+        return Sensor.of(id, TestCluster.KIND, "north", place.lat(), place.lon());
     }
 }

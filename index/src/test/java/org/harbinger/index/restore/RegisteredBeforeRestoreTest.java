@@ -33,7 +33,7 @@ class RegisteredBeforeRestoreTest {
     private static final Sensor SIBLING = dock("b").withDevice("post", 20);
 
     private final TestCluster old = new TestCluster(5, 3);
-    private final Backup backup = backUp(old, SAVED, SIBLING, dock("c").withReports(true));
+    private final Backup backup = backUp(old, SAVED, SIBLING, TestCluster.named(dock("c"), "C"));
     private final TestCluster next = SuccessiveClustersTest.successorOf(old);
 
     @Test
@@ -51,7 +51,7 @@ class RegisteredBeforeRestoreTest {
 
         assertThat(next.listAll())
                 .map(Registered::sensor)
-                .containsExactlyInAnyOrder(SAVED, SIBLING, dock("c").withReports(true));
+                .containsExactlyInAnyOrder(SAVED, SIBLING, TestCluster.named(dock("c"), "C"));
         assertThat(get("a").version()).isEqualTo(version);
     }
 
@@ -100,12 +100,10 @@ class RegisteredBeforeRestoreTest {
     @Test
     void aDeviceThatCannotTakeTheSensorStopsNoRestore() {
         put(bare("a"), dock("other").withDevice("post", 30));
-        put(new SensorDraft("b", TestCluster.KIND, "north", 51.5, -0.12, null, null, null, null, null, true));
 
         backup.restoreInto(next);
 
         assertThat(get("a").sensor()).isEqualTo(SAVED.withDevice("post", 0));
-        assertThat(get("b").sensor()).isEqualTo(dock("b").withDevice("", 20).withReports(true));
     }
 
     @Test
@@ -125,9 +123,9 @@ class RegisteredBeforeRestoreTest {
     void aClustersOwnBackupChangesNoFieldAndKeepsAnEarlySample() {
         long sampledMillis = next.sim.nowMillis() - 5_000;
         put(bare("a"), SIBLING);
-        next.await(next.registry().change("a", List.of("reports"), sensor -> sensor.withReports(true)));
+        next.await(next.registry().change("a", List.of("name"), sensor -> TestCluster.named(sensor, "A")));
         Backup own = Backup.of(next);
-        next.await(next.registry().change("a", List.of("reports"), sensor -> sensor.withReports(false)));
+        next.await(next.registry().change("a", List.of("name"), sensor -> TestCluster.named(sensor, "")));
         next.await(next.registry().delete("b"));
         put(bare("b"), bare("later"));
         push("later", sampledMillis);

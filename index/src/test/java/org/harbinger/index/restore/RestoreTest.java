@@ -275,7 +275,7 @@ class RestoreTest {
         Sensor moved = docks.get(2);
         Sensor resized = docks.get(3);
         cluster.await(cluster.registry().put(docks.get(0).withAttributes(Map.of("ward", "7"))));
-        cluster.await(cluster.registry().put(docks.get(1).withReports(true)));
+        cluster.await(cluster.registry().put(TestCluster.named(docks.get(1), "changed")));
         cluster.await(cluster.registry().put(changed(moved, moved.lat() + 0.01, moved.capacity())));
         cluster.await(cluster.registry().put(changed(resized, resized.lat(), resized.capacity() + 50)));
 

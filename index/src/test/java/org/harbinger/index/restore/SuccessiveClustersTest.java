@@ -184,7 +184,8 @@ class SuccessiveClustersTest {
     }
 
     private static long change(TestCluster cluster) {
-        return cluster.await(cluster.registry().change("d", old -> old.withReports(!old.reports())))
+        return cluster.await(cluster.registry()
+                        .change("d", old -> TestCluster.named(old, old.name().isEmpty() ? "changed" : "")))
                 .version();
     }
 

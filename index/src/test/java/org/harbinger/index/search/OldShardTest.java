@@ -38,7 +38,7 @@ class OldShardTest {
         cluster.await(cluster.registry().delete(sensors.removeLast().id()));
         cluster.assertHolds(sensors);
         for (int n = 0; n < 8; n++) {
-            sensors.set(n, sensors.get(n).withReports(true));
+            sensors.set(n, TestCluster.named(sensors.get(n), "changed"));
             cluster.await(cluster.registry().put(sensors.get(n)));
         }
         cluster.runSeconds(20);

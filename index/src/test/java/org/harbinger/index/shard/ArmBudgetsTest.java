@@ -59,7 +59,7 @@ class ArmBudgetsTest {
     @Test
     void anOlderLogAppliesAsItDid() {
         probe("north", ARM, OLDER_LOG);
-        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(303_334);
+        assertThat(state.arms.get(0).terms().gapMillis()).isEqualTo(303_334);
         assertThat(ArmBudgets.origin(state, 0)).isEqualTo(Origin.NONE);
 
         placeBehind("south");
@@ -87,7 +87,7 @@ class ArmBudgetsTest {
     void aDeviceThatSavesOneReportIsKnownToBeMuteForItsLongerGap() {
         probe("north", ARM, 30);
 
-        assertThat(state.arm(0).terms().gapMillis()).isEqualTo(1_300_000);
+        assertThat(state.arms.get(0).terms().gapMillis()).isEqualTo(1_300_000);
     }
 
     @ParameterizedTest

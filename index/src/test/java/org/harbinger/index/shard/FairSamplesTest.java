@@ -3,13 +3,14 @@ package org.harbinger.index.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import org.harbinger.api.ClusterVersion;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("fast")
 class FairSamplesTest {
-    private final OneDock dock = new OneDock();
+    private final OneDock dock = new OneDock(ClusterVersion.SAFER_RULES);
 
     /** The dock's arm forbids a report for a minute. */
     @ParameterizedTest

@@ -5,6 +5,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.harbinger.core.arm.HeldArm;
 
 /** Makes a replica look as one of an earlier release does when it is first opened. */
 public final class OldReplicas {
@@ -24,5 +28,18 @@ public final class OldReplicas {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** The arms that a replica of 0.4.0 in its place would know of. */
+    public static List<HeldArm> arms(ShardMachine shard) throws IOException {
+        ByteArrayOutputStream saved = new ByteArrayOutputStream();
+        shard.snapshot().writeTo(saved);
+        ShardState state =
+                ShardImage.read(new ByteArrayInputStream(saved.toByteArray())).toState(new SplittableRandom(1), 0);
+        return IntStream.range(0, state.table.slots())
+                .filter(state.table::isLive)
+                .mapToObj(state.arms::get)
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

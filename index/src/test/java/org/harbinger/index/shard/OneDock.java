@@ -44,6 +44,7 @@ final class OneDock {
     /** How far the leader's clock is ahead of the true time, which all arguments are in. */
     int leaderAheadMillis;
 
+    private final ClusterVersion rules;
     private long tickMillis;
 
     OneDock() {
@@ -51,6 +52,7 @@ final class OneDock {
     }
 
     OneDock(ClusterVersion rules) {
+        this.rules = rules;
         state = PushesTest.opened(rules);
         place(null);
     }
@@ -230,7 +232,7 @@ final class OneDock {
 
     private Carried leave() {
         Carried carried = freeze();
-        state = PushesTest.opened();
+        state = PushesTest.opened(rules);
         return carried;
     }
 

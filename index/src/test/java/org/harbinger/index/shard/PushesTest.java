@@ -482,7 +482,10 @@ class PushesTest {
         return contacts(Contacts.newBuilder().addCharges(charge)).getFirst();
     }
 
+    /** Starts again under the last rules that had arms. */
     private long arm() {
+        state = opened(ClusterVersion.SAFER_RULES);
+        register();
         long seq = charge(OpenCharge.newBuilder()
                 .setBudget(30)
                 .setArm(ArmTerms.newBuilder()

@@ -7,6 +7,7 @@ import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_CONTRADICTS;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_KNOWN;
 import static org.harbinger.index.shard.wire.PushFate.PUSH_FATE_NEWEST;
 
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.wire.Carried;
@@ -104,6 +105,7 @@ class ReadingOrderTest {
 
     @Test
     void aPassedReportFromJustAfterAPushIsNotDroppedInSilence() {
+        OneDock dock = new OneDock(ClusterVersion.SAFER_RULES);
         long seq = dock.charge(true);
         dock.answer(seq, 7);
         dock.run(60_000);

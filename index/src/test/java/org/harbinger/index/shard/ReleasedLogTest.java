@@ -2,6 +2,7 @@ package org.harbinger.index.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.UnknownFieldSet;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,12 +87,12 @@ class ReleasedLogTest {
         assertThat(sharedPart(replayed)).as(where).isEqualTo(sharedPart(released));
     }
 
-    /** Without what each replica learns for itself. */
+    /** Without what each replica learns for itself, of which 0.4.0 had one field more. */
     private static StateHeader sharedPart(ShardImage image) {
         return image.header().toBuilder()
                 .clearPlanner()
                 .clearCalibration()
-                .clearArmUnreliability()
+                .setUnknownFields(UnknownFieldSet.getDefaultInstance())
                 .clearRelearnt()
                 .build();
     }

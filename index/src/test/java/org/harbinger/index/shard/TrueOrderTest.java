@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.index.shard.Observation.Source;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,10 @@ class TrueOrderTest {
     private record Said(Source source, double value, long atMillis, long downMillis, long upMillis, long ageMillis) {
         boolean isAnswer() {
             return source == Source.MEASURED_ON_REQUEST || source == Source.STORED;
+        }
+
+        Said withoutReport() {
+            return source == Source.REPORTED ? new Said(Source.PUSHED, value, atMillis, downMillis, upMillis, 0) : this;
         }
 
         long askedMillis() {
@@ -53,14 +58,14 @@ class TrueOrderTest {
     @ValueSource(longs = {1, 2})
     void whatIsSaidFarApartAlwaysEndsAsTheLatest(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        inEveryOrder(random, 40_000, order -> new Delivery(order, false).run(-1, Upset.NONE));
+        inEveryOrder(random, 40_000, order -> order.delivery(false).run(-1, Upset.NONE));
     }
 
     @ParameterizedTest
     @ValueSource(longs = {3, 4})
     void whatIsSaidCloseTogetherEndsAsTheLatestOrUnchecked(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        inEveryOrder(random, 10, order -> new Delivery(order, true).run(-1, Upset.NONE));
+        inEveryOrder(random, 10, order -> order.delivery(true).run(-1, Upset.NONE));
     }
 
     @ParameterizedTest
@@ -71,23 +76,34 @@ class TrueOrderTest {
         inEveryOrder(
                 random,
                 seed % 2 == 0 ? 10 : 40_000,
-                order -> new Delivery(order, true)
-                        .run(random.nextInt(SAYINGS), upsets[random.nextInt(1, upsets.length)]));
+                order -> order.delivery(true).run(random.nextInt(SAYINGS), upsets[random.nextInt(1, upsets.length)]));
     }
 
     @ParameterizedTest
     @ValueSource(ints = {-1_900, -700, 700, 1_900})
     void theOrderHoldsUnderALeaderWhoseClockIsOff(int aheadMillis) {
         inEveryOrder(new SplittableRandom(aheadMillis), 10, order -> {
-            Delivery delivery = new Delivery(order, true);
+            Delivery delivery = order.delivery(true);
             delivery.dock.leaderAheadMillis = aheadMillis;
             delivery.run(-1, Upset.NONE);
         });
     }
 
-    private static void inEveryOrder(SplittableRandom random, long leastGapMillis, Consumer<List<Said>> check) {
+    private record Order(List<Said> sayings, ClusterVersion rules) {
+        Delivery delivery(boolean mayBeUnchecked) {
+            return new Delivery(sayings, rules, mayBeUnchecked);
+        }
+    }
+
+    /** Each story is told under the last rules that had reports, and under today's with a push for each report. */
+    private static void inEveryOrder(SplittableRandom random, long leastGapMillis, Consumer<Order> check) {
         for (int story = 0; story < STORIES; story++) {
-            permute(List.of(), draw(random, leastGapMillis), check);
+            List<Said> told = draw(random, leastGapMillis);
+            permute(List.of(), told, order -> check.accept(new Order(order, ClusterVersion.SAFER_RULES)));
+            permute(
+                    List.of(),
+                    told.stream().map(Said::withoutReport).toList(),
+                    order -> check.accept(new Order(order, ClusterVersion.RELEASE_0_5)));
         }
     }
 
@@ -140,9 +156,9 @@ class TrueOrderTest {
         }
     }
 
-    /** One order of one story, for a dock that was read and armed a minute before it. */
+    /** One order of one story, for a dock that was read, and armed if it can be, a minute before it. */
     private static final class Delivery {
-        private final OneDock dock = new OneDock();
+        private final OneDock dock;
         private final List<Said> order;
         private final boolean mayBeUnchecked;
         private final List<Said> reads = new ArrayList<>();
@@ -155,7 +171,8 @@ class TrueOrderTest {
         private Upset upset = Upset.NONE;
         private int upsetAfter;
 
-        Delivery(List<Said> order, boolean mayBeUnchecked) {
+        Delivery(List<Said> order, ClusterVersion rules, boolean mayBeUnchecked) {
+            this.dock = new OneDock(rules);
             this.order = order;
             this.mayBeUnchecked = mayBeUnchecked;
             reads.add(new Said(Source.MEASURED_ON_REQUEST, 5, dock.nowMillis, 0, 0, 0));
@@ -219,7 +236,7 @@ class TrueOrderTest {
             }
             if (askedMillis <= millis) {
                 dock.nowMillis = askedMillis;
-                readNumbers.add(dock.charge(true));
+                readNumbers.add(dock.charge(dock.state.hasArms()));
                 assertThat(readNumbers.getLast()).isPositive();
                 readIsOpen = true;
             }

@@ -173,7 +173,7 @@ class ArrivalOrderTest {
         cluster.settle();
         IndexNode node = cluster.node("s4");
         List<CompletableFuture<?>> writes = new ArrayList<>();
-        for (Sensor sensor : List.of(DOCK, DOCK.withReports(true))) {
+        for (Sensor sensor : List.of(DOCK, TestCluster.named(DOCK, "changed"))) {
             writes.add(new RequestArrival(node.clock(), 600_000_000, null, Terms.NONE)
                     .during(() -> node.registry().put(sensor)));
         }

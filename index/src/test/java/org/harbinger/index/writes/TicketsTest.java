@@ -56,7 +56,7 @@ class TicketsTest {
                         node -> node.registry().put(MOVED),
                         node -> node.registry().putAll(List.of(DOCK))),
                 new Pair(
-                        node -> node.registry().change("dock", old -> old.withReports(true)),
+                        node -> node.registry().change("dock", old -> TestCluster.named(old, "changed")),
                         node -> node.registry().put(DOCK)),
                 new Pair(
                         node -> node.registry().put(Sensor.of("new", TestCluster.KIND, "north", 1, 1)),

@@ -6,8 +6,6 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Purpose;
 import org.harbinger.api.Reason;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.ArmedOdds;
-import org.harbinger.core.arm.Arms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.ledger.Reads;
 import org.harbinger.core.plan.Planner;
@@ -55,9 +53,7 @@ final class CityShard implements Reads {
             }
         }
         table.publish();
-        ArmedOdds armed = new ArmedOdds(kind, new Arms(), forecaster);
-        search = new ShardSearch(table, new ServiceOdds(table, armed, forecaster::lastValue));
-        search.evidence().setStretch(armed);
+        search = new ShardSearch(table, new ServiceOdds(table, forecaster, forecaster::lastValue));
         search.evidence().setMaxAgeSeconds(kind.maxAgeSecondsAt(121));
         planner = new Planner(kind, table, forecaster, search, new SplittableRandom(fromCell));
         planner.lead(whole.nowMillis());

@@ -11,8 +11,6 @@ import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.ArmedOdds;
-import org.harbinger.core.arm.Arms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.search.Scope;
@@ -55,8 +53,7 @@ final class Town {
                     slot, bikes, random.nextInt(1, 5_000), NOW_MILLIS - ageMillis, TIMESTAMP.tickMillis() - ageMillis);
         }
         table.publish();
-        ArmedOdds armed = new ArmedOdds(KIND, new Arms(), forecaster);
-        search = new ShardSearch(table, new ServiceOdds(table, armed, forecaster::lastValue));
+        search = new ShardSearch(table, new ServiceOdds(table, forecaster, forecaster::lastValue));
     }
 
     private double lat() {

@@ -290,6 +290,7 @@ public final class RestoreRoutes {
                 fields.flag("offender", false),
                 fields.integer("debt_s", 0),
                 fields.has("arm_endpoint") ? fields.text("arm_endpoint") : null,
-                fields.has("arm_boot") ? fields.text("arm_boot") : null);
+                fields.has("arm_boot") ? fields.text("arm_boot") : null,
+                fields.has("read_cap") ? fields.integer("read_cap", 0) : null);
     }
 }

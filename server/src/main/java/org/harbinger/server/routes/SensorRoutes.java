@@ -88,6 +88,10 @@ public final class SensorRoutes {
                         "DELETE /v1/sensors/{id}",
                         OPERATOR,
                         request -> new Removal(request.write(() -> registry.delete(idIn(request))))),
+                Route.of(
+                        "DELETE /v1/sensors/{id}/read-cap",
+                        OPERATOR,
+                        request -> written(idIn(request), request.write(() -> registry.clearReadCap(idIn(request))))),
                 Route.of("GET /v1/sensors/{id}/estimate", APP, this::estimate)
                         .taking("gte", "gt", "lte", "lt", "in_s", "at"),
                 Route.of("GET /v1/sensors/{id}/contacts", OPERATOR, this::contacts),

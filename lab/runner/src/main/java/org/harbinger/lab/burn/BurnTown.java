@@ -77,18 +77,12 @@ final class BurnTown {
         return Scenario.parse(SCENARIO, "the town").overridden(seed, durationMillis / 1000 + "s");
     }
 
-    /** The same town with a share of sensors that can be armed, and storms that come and go to keep them crossing. */
-    static Scenario armed(Scenario town, double share) {
-        Scenario armed = Scenario.parse(
-                        SCENARIO.replace(
-                                "centres: 1",
-                                "centres: 1\n  reporting: {parking-bay: " + share + ", bike-dock: " + share + "}"),
-                        "the armed town")
-                .overridden(town.seed(), town.durationMillis() + "ms");
+    /** The same town with storms that come and go. */
+    static Scenario stormy(Scenario town) {
         Stream<Event> storms = LongStream.iterate(
                         0, millis -> millis < town.durationMillis(), millis -> millis + 2 * STORM_MILLIS)
                 .mapToObj(millis -> new Event.Storm(millis, town.city().sensors(), STORM_MILLIS / 10, STORM_MILLIS));
-        return armed.withEvents(Stream.concat(town.events().stream(), storms)
+        return town.withEvents(Stream.concat(town.events().stream(), storms)
                 .sorted(Comparator.comparingLong(Event::atMillis))
                 .toList());
     }

@@ -198,7 +198,7 @@ final class Editor {
                 orKept(old.readsPerHour(), pick(BUDGETS)),
                 orKept(old.paused(), random.nextInt(4) == 0),
                 orKept(old.outOfService(), random.nextInt(5) == 0),
-                orKept(old.reports(), plain.reports() != (random.nextInt(4) == 0)),
+                false,
                 orKept(old.attributes(), random.nextInt(3) == 0 ? Map.of() : Map.of(pick(TEXTS), pick(TEXTS))));
     }
 

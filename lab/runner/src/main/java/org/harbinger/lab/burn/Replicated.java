@@ -58,7 +58,6 @@ record Replicated(SortedMap<String, Message> pieces) {
                 header.toBuilder()
                         .clearPlanner()
                         .clearCalibration()
-                        .clearArmUnreliability()
                         .clearCompared()
                         .clearMovers()
                         .clearOldestChange()

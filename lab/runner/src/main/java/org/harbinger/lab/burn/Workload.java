@@ -15,7 +15,7 @@ final class Workload {
     private static final int BURST_QUERIES = 8;
     private static final long BURST_MILLIS = 3_000;
     private static final int MOST_SPLITS = 3;
-    private static final int ARMED_ONE_SEED_IN = 4;
+    private static final int STORMY_ONE_SEED_IN = 4;
 
     /** The lab writes to each of the town's sensors at most once. */
     private static final int MOST_REWRITES = 100;
@@ -74,7 +74,7 @@ final class Workload {
         }
         events.sort(Comparator.comparingLong(Event::atMillis));
         Scenario played =
-                seed % ARMED_ONE_SEED_IN == 0 ? BurnTown.armed(town.withEvents(events), 0.5) : town.withEvents(events);
+                seed % STORMY_ONE_SEED_IN == 0 ? BurnTown.stormy(town.withEvents(events)) : town.withEvents(events);
         if (SHAPE_MILLIONS.contains(seed / 1_000_000)) {
             return BurnTown.withShapes(played);
         }

@@ -150,16 +150,15 @@ public final class CityLoader {
     public static Sensor registration(World world, int sensor, City.Spot spot) {
         City city = world.city();
         return new Sensor(
-                        city.id(sensor),
-                        city.kindName(sensor),
-                        city.gatewayId(spot.gateway()),
-                        spot.lat(),
-                        spot.lon(),
-                        "",
-                        world.truth().capacity(sensor),
-                        city.readsPerHour(sensor),
-                        false)
-                .withReports(city.reports(sensor));
+                city.id(sensor),
+                city.kindName(sensor),
+                city.gatewayId(spot.gateway()),
+                spot.lat(),
+                spot.lon(),
+                "",
+                world.truth().capacity(sensor),
+                city.readsPerHour(sensor),
+                false);
     }
 
     private void inBatches(BiFunction<Integer, Integer, Supplier<CompletableFuture<?>>> prepare) {

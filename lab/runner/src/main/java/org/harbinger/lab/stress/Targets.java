@@ -27,7 +27,6 @@ final class Targets {
     private static final double STORM_CONTACTS_PER_SENSOR = 0.1;
 
     private static final int LEAST_ORPHANED = 50_000;
-    private static final int REPORTED_WITHIN_SECONDS = 10;
 
     private final World world;
     private final Report report;
@@ -169,14 +168,6 @@ final class Targets {
                             kind.name() + " seconds claimed wrongly",
                             seconds,
                             kind.maxAgeSecondsAt(Kind.FASTEST_POLL_SECONDS) + 60));
-        }
-        if (!world.scenario().city().reporting().isEmpty()) {
-            double late = seen.stream()
-                    .filter(jump -> world.city().reports(jump.sensor()))
-                    .mapToInt(jump -> jump.firstWrongS() > REPORTED_WITHIN_SECONDS ? 1 : 0)
-                    .average()
-                    .orElse(Double.NaN);
-            add("jumps", "share of sensors that report still wrong after 10 s", late, 0.05);
         }
     }
 

@@ -98,16 +98,6 @@ public final class Bugs {
         private LedgerLeftBehind() {}
     }
 
-    /** An armed sensor is read as often as any other, though its reports take half of its budget. */
-    public static final class BudgetNotShared {
-        @Replaces(call = "SharedBudget.readsPerHour", in = "index.shard.ArmBudgets")
-        public static int readsPerHour(int budget) {
-            return budget;
-        }
-
-        private BudgetNotShared() {}
-    }
-
     /** The log starts each fsync, and does not wait for it. */
     public static final class AcknowledgedBeforeTheSync {
         @Replaces(call = "AppendFile.sync", in = "cluster.store.BlockFile")
@@ -190,7 +180,7 @@ public final class Bugs {
     /** Every sensor is read as if it allowed 30 contacts an hour. */
     public static final class OwnBudgetIgnored {
 
-        @Replaces(call = "SensorTable.readsPerHour", in = "index.shard.ArmBudgets")
+        @Replaces(call = "SensorTable.readsPerHour", in = "index.shard.ShardState")
         public static int readsPerHour(SensorTable table, int slot) {
             return 30;
         }

@@ -49,11 +49,8 @@ class BurnTest {
     }
 
     @Test
-    void aSeedWithArmedSensorsPasses() {
-        Burn.Result result = Burn.run(4, _ -> {});
-
-        assertThat(result.failures()).isEmpty();
-        assertThat(result.report().contacts().reports()).isGreaterThan(100);
+    void aSeedWithStormsPasses() {
+        assertThat(Burn.run(4, _ -> {}).failures()).isEmpty();
     }
 
     @Test

@@ -60,19 +60,11 @@ public enum Drill implements Supplier<Map<String, Long>> {
         }
     },
 
-    /** Every sensor is armed, and is both read and made to cross as often as can be. */
-    ARMED_AT_THE_LIMIT(Duration.ofMinutes(60)) {
-        @Override
-        Scenario dress(Scenario town) {
-            return BurnTown.armed(town, 1);
-        }
-    },
-
-    /** Every sensor pushes each few seconds, and half are armed. Servers pause, so pushes come again and out of order. */
+    /** Every sensor pushes each few seconds, amid storms. Servers pause, so pushes come again and out of order. */
     UPLINKS(Duration.ofMinutes(2), new Event.Surge(0, 10, 120_000), new Event.Move(30_000, 20, 20_000)) {
         @Override
         Scenario dress(Scenario town) {
-            return BurnTown.armed(town, 0.5).withUplinks(new Scenario.UplinkSpec(1, 5_000));
+            return BurnTown.stormy(town).withUplinks(new Scenario.UplinkSpec(1, 5_000));
         }
 
         @Override

@@ -24,7 +24,6 @@ class PlantedBugTest {
                 arguments(Bugs.UnnoticedSuspend.class, Drill.SUSPENDS, "freshness"),
                 arguments(Bugs.SkippedShard.class, Drill.CALM, "completeness"),
                 arguments(Bugs.LedgerLeftBehind.class, Drill.MOVES_AT_THE_LIMIT, "budget"),
-                arguments(Bugs.BudgetNotShared.class, Drill.ARMED_AT_THE_LIMIT, "budget"),
                 arguments(Bugs.AcknowledgedBeforeTheSync.class, Drill.BLACKOUT, "durability"),
                 arguments(Bugs.NoRestartGate.class, Drill.OLD_DISK_BESIDE_A_LAGGARD, "durability"),
                 arguments(Bugs.EndlessLease.class, Drill.CUT_OFF_AFTER_SERVING, "monotonic"),

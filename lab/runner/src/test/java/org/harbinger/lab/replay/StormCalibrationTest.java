@@ -16,23 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front crosses a town, and each air monitor's value leaps as it passes. */
 class StormCalibrationTest {
-    private static final String YAML = """
-            name: air
-            seed: %d
-            start: "Thu 16:30"
-            history: 1d
-            duration: %s
-            city: {sensors: 4000, gateways: 16, width_km: 16, centres: 1, mix: {air-monitor: 1}%s}
-            radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
-            traffic:
-              queries_per_s: 12
-              clients: 20
-              place_skew: 1.1
-              queries:
-                - {share: 1, kind: air-monitor, radius_m: [1500], max: [5, 12, 35], mode: reliable, wait_ms: 0}
-            events:
-              - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
-            """;
 
     /** One town can meet the limit by luck, so each of several must. */
     private static final int SEEDS = 12;
@@ -48,17 +31,25 @@ class StormCalibrationTest {
         }
     }
 
-    @Test
-    void probabilitiesAreCalibratedFromTwoMinutesAmongArmedSensors() {
-        for (int seed = 1; seed <= SEEDS; seed++) {
-            World town = town(seed);
-            Scenario armed = Scenario.parse(YAML.formatted(seed, "6m", ", reporting: {air-monitor: 0.5}"), "armed");
-            assertCalibrated(World.of(armed, town.traces()), modelsOf(town), Score.Period.STORM);
-        }
-    }
-
     private static World town(int seed) {
-        return World.load(Scenario.parse(YAML.formatted(seed, "2m", ""), "air"), null);
+        String yaml = """
+            name: air
+            seed: %d
+            start: "Thu 16:30"
+            history: 1d
+            duration: 2m
+            city: {sensors: 4000, gateways: 16, width_km: 16, centres: 1, mix: {air-monitor: 1}}
+            radio: {median_ms: 120, p99_ms: 900, loss: 0.03, dead_sensors: 0.005, gateway_reads_per_s: 50}
+            traffic:
+              queries_per_s: 12
+              clients: 20
+              place_skew: 1.1
+              queries:
+                - {share: 1, kind: air-monitor, radius_m: [1500], max: [5, 12, 35], mode: reliable, wait_ms: 0}
+            events:
+              - {at: 30s, storm: {sensors: 4000, over: 30s, lasts: 12m}}
+            """.formatted(seed);
+        return World.load(Scenario.parse(yaml, "air"), null);
     }
 
     private static ModelCache modelsOf(World town) {
