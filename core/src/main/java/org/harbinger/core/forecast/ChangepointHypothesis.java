@@ -24,9 +24,6 @@ final class ChangepointHypothesis {
     /** How far from where it began a move may end, as a share of it. */
     static final float UNDO_DOUBT = 0.1f;
 
-    /** A turn that goes this many times as far as any move before it does not just undo or repeat one. */
-    private static final float WILD_REACHES = 1.5f;
-
     private static final Move[] NONE = {};
 
     float weight;
@@ -38,7 +35,8 @@ final class ChangepointHypothesis {
     private float confirmations;
 
     final Uptake uptake;
-    /** Stored apart, since older formats lack it. */
+    // These two are stored apart, since no format has both.
+    Corroboration corroboration = Corroboration.NONE;
     Extent extent = Extent.NONE;
 
     ChangepointHypothesis(float weight) {
@@ -55,6 +53,7 @@ final class ChangepointHypothesis {
         copy.moves = moves;
         copy.covariance = covariance;
         copy.confirmations = confirmations;
+        copy.corroboration = corroboration;
         copy.extent = extent;
         return copy;
     }
@@ -66,6 +65,7 @@ final class ChangepointHypothesis {
     ChangepointHypothesis then(Move move, float newWeight) {
         ChangepointHypothesis next = copy(newWeight);
         next.confirmations = 0;
+        next.corroboration = corroboration.before(move.startMillis());
         float pace = pace(move.startMillis());
         if (isSloping()) {
             next.moves = moves.clone();
@@ -207,6 +207,25 @@ final class ChangepointHypothesis {
             millis = Math.max(millis, move.startMillis());
         }
         return turns;
+    }
+
+    /** The first moment after another at which it turns, or {@link Move#OPEN}. */
+    long turnAfter(long millis) {
+        for (Move move : moves) {
+            if (move.startMillis() > millis) {
+                return move.startMillis();
+            }
+        }
+        return Move.OPEN;
+    }
+
+    /** The last moment before another at which it turned, or {@link Track#NEVER}. */
+    long turnBefore(long millis) {
+        long last = Track.NEVER;
+        for (Move move : moves) {
+            last = move.startMillis() < millis ? move.startMillis() : last;
+        }
+        return last;
     }
 
     /** The moments at which its moves began, in order. */
@@ -366,25 +385,6 @@ final class ChangepointHypothesis {
         return confirmations;
     }
 
-    /** Whether no reading has borne out its moves, besides the one that suggested them. */
-    boolean isUnconfirmed() {
-        return !isCalm() && extent.isEmpty() && confirmations < 0.5f && turnsSince(Long.MIN_VALUE) == 1;
-    }
-
-    /** If one reading alone has shown its last turn, which came after a long rest and outdoes all before it: the hypothesis until then. */
-    @Nullable
-    ChangepointHypothesis beforeWildTurn(long nowMillis) {
-        if (confirmations >= 0.5f || turnsSince(Long.MIN_VALUE) < 2) {
-            return null;
-        }
-        long restMillis = turnMillis() - Profile.STEP_MILLIS;
-        ChangepointHypothesis before = steadyFrom(turnMillis(), 0, 0, weight);
-        boolean rested = turnsSince(restMillis) == 1 && !before.slopesAfter(restMillis);
-        return rested && Math.abs(distance(turnMillis() - 1, nowMillis)) > WILD_REACHES * before.largestReach(nowMillis)
-                ? before
-                : null;
-    }
-
     void confirm(float followed) {
         confirmations += followed;
     }
@@ -498,6 +498,7 @@ final class ChangepointHypothesis {
             moves = NONE;
             covariance = new float[0];
             confirmations = 0;
+            corroboration = Corroboration.NONE;
         }
     }
 

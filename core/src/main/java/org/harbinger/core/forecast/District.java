@@ -2,17 +2,23 @@ package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.harbinger.api.Area.Circle;
+import org.harbinger.core.forecast.Corroboration.Place;
 
 /** A few hundred sensors that lie together, and what they share. Any thread may read its weather and its outlook. */
 final class District implements Districts.Area {
     private static final float FARTHEST_RADII = 2.5f;
+    /** A circle of this many usual gaps holds about six sensors. */
+    private static final float NEARBY_GAPS = 3;
 
     /** Of its sensors when it was drawn: their centre, in metres from the middle of the Earth, and their distance from it. */
     final float[] centre = new float[3];
 
     float radiusMeters;
+    /** Sensors within this distance of one may confirm a turn for it. */
+    volatile float nearbyMeters = Corroboration.TOWN_METERS;
     /** How many it had then. */
     int drawnSensors;
     /** How many of its sensors are too far from its centre to belong to it. */
@@ -42,10 +48,15 @@ final class District implements Districts.Area {
         ByteBuffer copy = ByteBuffer.allocate(bytes());
         write(copy);
         writeEvidence(copy);
-        writeOutlook(copy);
+        writeOutlook(copy, true);
         District part = read(copy.flip());
         part.readEvidence(copy);
-        part.readOutlook(copy);
+        part.readOutlook(copy, true);
+        // Older rules store these.
+        for (int i = 0; i < hypotheses.all().size(); i++) {
+            part.hypotheses.all().get(i).extent = hypotheses.all().get(i).extent;
+        }
+        part.publish(terms);
         part.alertedMillis = alertedMillis;
         // Whole metres add up alike in any order.
         long[] sums = new long[centre.length];
@@ -60,7 +71,46 @@ final class District implements Districts.Area {
         part.radiusMeters = 1 + (float) meters / points.size();
         part.drawnSensors = points.size();
         part.locate();
+        part.measureSpacing(points);
         return part;
+    }
+
+    /** Sets what counts as nearby: a town, or a few times the usual gap between sensors that are spread more thinly. */
+    void measureSpacing(List<float[]> points) {
+        nearbyMeters = Corroboration.TOWN_METERS;
+        if (isOneTown() || points.size() < 2) {
+            return;
+        }
+        float[] gaps = new float[points.size()];
+        Arrays.fill(gaps, Float.MAX_VALUE);
+        for (int i = 0; i < gaps.length; i++) {
+            for (int j = 0; j < i; j++) {
+                float meters = Districts.metersBetween(points.get(i), points.get(j));
+                gaps[i] = Math.min(gaps[i], meters);
+                gaps[j] = Math.min(gaps[j], meters);
+            }
+        }
+        Arrays.sort(gaps);
+        nearbyMeters = Math.max(nearbyMeters, NEARBY_GAPS * gaps[(gaps.length - 1) / 2]);
+    }
+
+    private boolean isOneTown() {
+        return radiusMeters < Corroboration.TOWN_METERS / 2;
+    }
+
+    /**
+     * For older rules and formats, which count the readings that bore out a turn but do not say where they were. That is enough only if
+     * the whole district is nearby.
+     */
+    void assumeCorroboration() {
+        Place place = new Place((float) lat, (float) lon, eastShrink);
+        for (ChangepointHypothesis hypothesis : hypotheses.all()) {
+            // The reading that suggested the turn is not in that count.
+            long throughMillis = hypothesis.turnMillis() - (hypothesis.confirmations() > 1.5f ? 0 : 1);
+            hypothesis.corroboration = isOneTown() && !hypothesis.isCalm()
+                    ? Corroboration.assumed(place, throughMillis, hypotheses.readMillis())
+                    : Corroboration.NONE;
+        }
     }
 
     /** The circle of so many radii around it. */
@@ -104,8 +154,11 @@ final class District implements Districts.Area {
     }
 
     int bytes() {
-        int fixed = Integer.BYTES + 6 * Float.BYTES + 2 * ResidualFilter.BYTES + Outlook.Terms.BYTES;
-        return fixed + hypotheses.bytes() + hypotheses.all().size() * Extent.BYTES + evidenceBytes();
+        int fixed = Integer.BYTES + 7 * Float.BYTES + 2 * ResidualFilter.BYTES + Outlook.Terms.BYTES;
+        int places = hypotheses.all().stream()
+                .mapToInt(hypothesis -> Math.max(Extent.BYTES, hypothesis.corroboration.bytes()))
+                .sum();
+        return fixed + hypotheses.bytes() + places + evidenceBytes();
     }
 
     int evidenceBytes() {
@@ -129,8 +182,13 @@ final class District implements Districts.Area {
     }
 
     /** What a copy needs in order to give the same forecasts before its first reading. */
-    void writeOutlook(ByteBuffer out) {
-        hypotheses.all().forEach(hypothesis -> hypothesis.extent.write(out));
+    void writeOutlook(ByteBuffer out, boolean withCorroboration) {
+        if (withCorroboration) {
+            out.putFloat(nearbyMeters);
+            hypotheses.all().forEach(hypothesis -> hypothesis.corroboration.write(out));
+        } else {
+            hypotheses.all().forEach(hypothesis -> hypothesis.extent.write(out));
+        }
         out.putLong(terms.nowMillis())
                 .putFloat(terms.noise())
                 .putFloat(terms.clarity())
@@ -139,8 +197,13 @@ final class District implements Districts.Area {
         out.putFloat(hedge.nearness()).putFloat(hedge.distance());
     }
 
-    void readOutlook(ByteBuffer in) {
-        hypotheses.all().forEach(hypothesis -> hypothesis.extent = Extent.read(in));
+    void readOutlook(ByteBuffer in, boolean withCorroboration) {
+        if (withCorroboration) {
+            nearbyMeters = in.getFloat();
+            hypotheses.all().forEach(hypothesis -> hypothesis.corroboration = Corroboration.read(in));
+        } else {
+            hypotheses.all().forEach(hypothesis -> hypothesis.extent = Extent.read(in));
+        }
         publish(new Outlook.Terms(in.getLong(), in.getFloat(), in.getFloat(), in.getLong(), in.get()));
         hedge = new Hedge(in.getFloat(), in.getFloat());
     }

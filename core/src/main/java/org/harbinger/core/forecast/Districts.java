@@ -78,6 +78,11 @@ final class Districts {
         return of(slot);
     }
 
+    /** For districts from a format that lacks their spacing. */
+    void measureSpacing() {
+        all.forEach(district -> district.measureSpacing(pointsOf(district)));
+    }
+
     private boolean isTooWide(District district) {
         if (district.farSensors == 0 || district.knownScattered) {
             return false;
@@ -92,7 +97,7 @@ final class Districts {
 
     /**
      * Whether sensors lie thinly over one region, with no town among them. Parts of the region would have too few
-     * to confirm a wide move, and its {@link Extent} keeps a narrow one in its place.
+     * to confirm a wide move, and its {@link Corroboration} keeps a narrow one in its place.
      */
     private boolean areScattered(List<float[]> points) {
         float[] sorted = sortedAlong(widestAxis(points), points);

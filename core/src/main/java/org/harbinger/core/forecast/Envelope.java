@@ -16,8 +16,9 @@ enum Envelope {
     /**
      * Version 3 had one liveliness and a watch for storms in place of what neighbours share. Version 4 ended before the
      * onset and the evidence that districts keep besides their hypotheses. Version 5 ended before the terms of their outlooks.
+     * Version 6 had each hypothesis's {@link Extent} in the place of its {@link Corroboration}.
      */
-    SHARED_STATE('F', 3, 6, "forecast state"),
+    SHARED_STATE('F', 3, 7, "forecast state"),
     CALIBRATION('P', 1, 1, "calibration");
 
     static final int HEADER_BYTES = 3;

@@ -10,6 +10,8 @@ public enum LearningRules {
     UNGUARDED,
     /** A reading's date is taken for the present, and moves that cancel out between a sensor's readings are never questioned. */
     CREDULOUS,
+    /** The stored state does not say which sensors have confirmed a turn. */
+    UNCORROBORATED,
     CURRENT;
 
     boolean keepsMoves() {
@@ -26,30 +28,35 @@ public enum LearningRules {
 
     /** Whether a reading from before its district's newest is a late one, and no sign of a clock that was set back. */
     boolean expectsLateReadings() {
-        return this == CURRENT;
+        return compareTo(UNCORROBORATED) >= 0;
     }
 
     /** Whether a hypothesis must beat a plainer account of the time between a sensor's readings. */
     boolean questionsUnseenTurns() {
-        return this == CURRENT;
+        return compareTo(UNCORROBORATED) >= 0;
     }
 
     /** Whether the end of a move of two states gives back just what that took, here and in the districts that hear of it. */
     boolean tiesEndsToMoves() {
-        return this == CURRENT;
+        return compareTo(UNCORROBORATED) >= 0;
     }
 
-    /** Whether a district has a greatest width, and its moves an {@link Extent}. */
+    /** Whether a district has a greatest width. */
     boolean boundsDistricts() {
-        return this == CURRENT;
+        return compareTo(UNCORROBORATED) >= 0;
     }
 
     /** Whether a stuck sensor stays so until it moves, whatever its neighbours do and however seldom it is read. */
     boolean keepsStuck() {
-        return this == CURRENT;
+        return compareTo(UNCORROBORATED) >= 0;
     }
 
     boolean storesOutlooks() {
+        return compareTo(UNCORROBORATED) >= 0;
+    }
+
+    /** Whether a hypothesis stores its {@link Corroboration}, in the place of an {@link Extent}. */
+    boolean storesCorroboration() {
         return this == CURRENT;
     }
 

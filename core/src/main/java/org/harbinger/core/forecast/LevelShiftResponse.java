@@ -36,6 +36,17 @@ final class LevelShiftResponse extends ShiftResponse {
     /** The deviation that {@link #varianceWithinPeriod} rests on, as a share of the district's path over two periods. */
     private static final float PATH_DOUBT = 0.2f;
 
+    /**
+     * That a gradual move ended before the sensor's last reading, where its neighbours' readings cannot show that it went on. It is enough
+     * that the sensor is not rejected for the value which it last gave.
+     */
+    private static final float ENDED_CHANCE = 0.12f;
+
+    /** That an {@link #isUntimed untimed} move has gone {@link #atAnyPace at another pace}. */
+    private static final float OTHER_PACE_CHANCE = 0.2f;
+    /** Both fade over this last share of a period. */
+    private static final float SETTLING_SHARE = 1 / 8f;
+
     private final Scale scale;
 
     // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
@@ -192,6 +203,21 @@ final class LevelShiftResponse extends ShiftResponse {
     }
 
     @Override
+    boolean hasGoneAlong(ChangepointHypothesis hypothesis, long sinceMillis, double value) {
+        float since = sizeGain * hypothesis.distance(sinceMillis, nowMillis);
+        float until = sizeGain * hypothesis.distance(fromMillis, sinceMillis);
+        float gone = scale.between(track.value, value) - ownChange;
+        return Math.abs(since) > 2 * ownSpread
+                && (gone - until) / since > 0.5f
+                && (gone / since > 0.5f || isBackAgain(hypothesis, sinceMillis));
+    }
+
+    @Override
+    float ownSpread() {
+        return ownSpread / sizeGain;
+    }
+
+    @Override
     boolean isFarFromAnchor(float distance) {
         return distance * distance > 2 * varianceFromAnchor();
     }
@@ -234,7 +260,8 @@ final class LevelShiftResponse extends ShiftResponse {
     @Override
     float atLeastFromPlace(ChangepointHypothesis hypothesis, double edge, float alone) {
         follow(hypothesis);
-        changeVariance += varianceWithinPeriod(hypothesis);
+        boolean untimed = isUntimed(hypothesis);
+        changeVariance += untimed ? varianceWithinPeriod(hypothesis) : 0;
         if (changeVariance == 0) {
             return alone;
         }
@@ -248,19 +275,38 @@ final class LevelShiftResponse extends ShiftResponse {
         float moved = blurred > 0.9f
                 ? bell
                 : curve.atLeast(track.value + scale.changeOf(track.value, change), edge, ageMillis);
-        return alone + follows * (moved + blurred * (bell - moved) - alone);
+        float followed = moved + blurred * (bell - moved);
+        // Just before its next push, the sensor has the same span behind it as its neighbours have shown.
+        float withinPeriod = untimed ? Math.min(1, (1 - (float) ageMillis / periodMillis) / SETTLING_SHARE) : 0;
+        float unseen =
+                hypothesis.slopesAfter(fromMillis) ? Math.max(0, Math.min(1, 4 * shareUnseen(hypothesis) - 2)) : 0;
+        float ended = ENDED_CHANCE * Math.max(withinPeriod, unseen) * (alone - followed);
+        float otherPace =
+                untimed ? OTHER_PACE_CHANCE * withinPeriod * (atAnyPace(hypothesis, needed, alone) - followed) : 0;
+        return alone + follows * (followed + ended + otherPace - alone);
     }
 
     /**
-     * Where sensors are read once a period, readings test a hypothesis over whole periods alone. How a gradual move was spread within
-     * one is a guess, so the doubt is greatest halfway to the next reading, as in a Brownian bridge.
+     * Where sensors are read once a period, readings test a hypothesis over whole periods alone. They confirm how far a gradual move
+     * has gone, but not how much of that came after this sensor's last reading.
      */
+    private boolean isUntimed(ChangepointHypothesis hypothesis) {
+        long sinceMillis = nowMillis - 2 * periodMillis;
+        return ageMillis < periodMillis
+                && nowMillis > fromMillis
+                && (hypothesis.slopesAfter(sinceMillis) || hypothesis.turnsSince(sinceMillis) > 2);
+    }
+
+    /** The chance of having gone a distance, if all are alike from none to twice what the last period's pace would give. */
+    private float atAnyPace(ChangepointHypothesis hypothesis, float needed, float alone) {
+        float along = (float) ageMillis / periodMillis;
+        float most = gain * hypothesis.distance(nowMillis - periodMillis, nowMillis) * Math.min(1, 2 * along);
+        return Math.abs(most) < ownSpread ? alone : Math.clamp((Math.max(0, most) - needed) / Math.abs(most), 0, 1);
+    }
+
+    /** The doubt about an {@link #isUntimed untimed} move is greatest halfway to the next reading, as in a Brownian bridge. */
     private float varianceWithinPeriod(ChangepointHypothesis hypothesis) {
         long sinceMillis = nowMillis - 2 * periodMillis;
-        if (ageMillis >= periodMillis
-                || !(hypothesis.slopesAfter(sinceMillis) || hypothesis.turnsSince(sinceMillis) > 2)) {
-            return 0;
-        }
         float along = (float) ageMillis / periodMillis;
         return Maths.square(PATH_DOUBT * gain * hypothesis.path(sinceMillis, nowMillis)) * along * (1 - along);
     }

@@ -3,6 +3,7 @@ package org.harbinger.core.forecast;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,7 @@ final class Neighbours {
     final Alerts alerts;
 
     private final Kind kind;
+    private final SensorTable table;
     private final IntConsumer forget;
     private final List<District> changed = new ArrayList<>();
     private final ResidualFilter drift = new ResidualFilter();
@@ -59,13 +61,40 @@ final class Neighbours {
 
     private float spreadVariance = 0.02f;
     private long hedgedMillis;
+    private LearningRules usualRules = LearningRules.CURRENT;
 
     /** {@code forget} is given each slot whose forecast has changed at once, though it was not read. */
     Neighbours(Kind kind, SensorTable table, IntConsumer forget) {
         this.kind = kind;
+        this.table = table;
         this.forget = forget;
         districts = new Districts(table, kind.family() == Family.TWO_STATE ? 3 * USUAL_SENSORS : USUAL_SENSORS);
         alerts = new Alerts(kind.family(), table, districts);
+    }
+
+    LearningRules usualRules() {
+        return usualRules;
+    }
+
+    /** As {@link Forecaster#learnBy}. What the old rules did not store has differed a little on a replica that began from a snapshot. */
+    void learnBy(LearningRules rules) {
+        LearningRules old = usualRules;
+        usualRules = rules;
+        if (rules.storesOutlooks() && !old.storesOutlooks()) {
+            publishAll();
+        }
+        if (rules.storesCorroboration() && !old.storesCorroboration()) {
+            districts.measureSpacing();
+            assumeCorroboration();
+        }
+    }
+
+    /** See {@link District#assumeCorroboration}. */
+    void assumeCorroboration() {
+        for (District district : districts.all()) {
+            district.assumeCorroboration();
+            district.publish(district.terms());
+        }
     }
 
     /** Gives a sensor's own curve the weather around it. */
@@ -112,6 +141,11 @@ final class Neighbours {
             }
         }
         district.hypotheses.learn(sensor, value, presentMillis, rules);
+        if (rules.storesCorroboration()) {
+            sensor.corroborate(district.hypotheses.all(), value, () -> Arrays.hashCode(table.idUtf8(slot)));
+        } else {
+            district.assumeCorroboration();
+        }
         float share = sensor.shareMoved(district.hypotheses.best());
         boolean letsGo = sensor.isLetGo(rules);
         Move news = share > 0.5f ? district.hypotheses.takeNews(presentMillis, letsGo, rules) : null;
@@ -208,7 +242,7 @@ final class Neighbours {
                         break;
                     }
                     float nearness = Maths.square(other.outlook.disturbance()) * closeness(district, other);
-                    float distance = nearness > least ? other.outlook.reach(nowMillis) : 0;
+                    float distance = nearness > least ? reach(other, nowMillis) : 0;
                     strongest = distance > 0 ? new Hedge(nearness, distance) : strongest;
                 }
             }
@@ -217,6 +251,12 @@ final class Neighbours {
             }
             district.hedge = strongest;
         }
+    }
+
+    private float reach(District district, long nowMillis) {
+        return usualRules == LearningRules.UNCORROBORATED
+                ? ReleasedReach.of(district, nowMillis)
+                : district.outlook.reach(nowMillis);
     }
 
     /** From 1 for a district and itself, down to 0. */
@@ -348,12 +388,12 @@ final class Neighbours {
 
     void writeOutlooks(ByteBuffer out) {
         out.putLong(hedgedMillis);
-        districts.all().forEach(district -> district.writeOutlook(out));
+        districts.all().forEach(district -> district.writeOutlook(out, usualRules.storesCorroboration()));
     }
 
-    void readOutlooks(ByteBuffer in) {
+    void readOutlooks(ByteBuffer in, boolean withCorroboration) {
         hedgedMillis = in.getLong();
-        districts.all().forEach(district -> district.readOutlook(in));
+        districts.all().forEach(district -> district.readOutlook(in, withCorroboration));
     }
 
     void readEvidence(ByteBuffer in) {

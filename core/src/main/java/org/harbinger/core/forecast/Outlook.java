@@ -44,9 +44,6 @@ record Outlook(
 
     private static final float MOST_PART = 0.8f;
 
-    /** The most weight that forecasts give to moves which no second reading has shown. It leaves the sensors in doubt unchecked. */
-    private static final float MOST_UNCONFIRMED = 0.3f;
-
     private static final float LEAST_RAMPING_SHARE = 0.8f;
     private static final float LEAST_TEST_SECONDS = 0.02f;
     private static final float MOST_TEST_SECONDS = 5;
@@ -138,9 +135,6 @@ record Outlook(
                 twin.weight += hypothesis.weight / sum;
             }
         }
-        if (!terms.areOfStates()) {
-            limitUnconfirmed(hypotheses, nowMillis);
-        }
         return new Outlook(
                 hypotheses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
@@ -149,27 +143,6 @@ record Outlook(
                 belief.readMillis(),
                 disturbance,
                 periodMillis);
-    }
-
-    /** The wilder a reading is, the worse calm explains it. But a faulty sensor explains it as well as any move does. */
-    private static void limitUnconfirmed(List<ChangepointHypothesis> hypotheses, long nowMillis) {
-        List<ChangepointHypothesis> unconfirmed = new ArrayList<>();
-        ChangepointHypothesis without = new ChangepointHypothesis(0);
-        float sum = 0;
-        for (ChangepointHypothesis hypothesis : hypotheses) {
-            ChangepointHypothesis before = hypothesis.beforeWildTurn(nowMillis);
-            if (before != null || hypothesis.isUnconfirmed()) {
-                unconfirmed.add(hypothesis);
-                sum += hypothesis.weight;
-            }
-            without = before != null && without.isCalm() ? before : without;
-        }
-        if (sum > MOST_UNCONFIRMED) {
-            for (ChangepointHypothesis hypothesis : unconfirmed) {
-                hypothesis.weight *= MOST_UNCONFIRMED / sum;
-            }
-            hypotheses.add(without.copy(sum - MOST_UNCONFIRMED));
-        }
     }
 
     /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */

@@ -16,10 +16,13 @@ final class Quantiles {
             .toArray();
 
     /**
-     * In the mean, a continuous value counts as no further from the middle third of its distribution than this many times that's width.
-     * A small chance of a vast move would otherwise give a value that the sensor is sure not to have.
+     * In the mean, a value counts as no further from the middle fifth of its distribution than this many times that's width. A
+     * lesser chance of a vast move would otherwise give a value that the sensor is sure not to have.
      */
-    private static final double FENCE = 6;
+    private static final double FENCE = 10;
+
+    /** The middle of a count's distribution is often one number. */
+    private static final double LEAST_COUNT_REACH = 6;
 
     private static final int SHOWN_DIGITS = 6;
     /** Those that a double holds exactly. */
@@ -36,9 +39,9 @@ final class Quantiles {
     /** From a traced sketch's levels at its first time. */
     static ValueEstimate of(Sketch sketch) {
         Kind kind = sketch.kind;
-        double lower = greatestWith(LEVELS[COUNT / 3], sketch);
-        double upper = greatestWith(LEVELS[COUNT - 1 - COUNT / 3], sketch);
-        double reach = kind.family() == Family.CONTINUOUS ? FENCE * Math.abs(upper - lower) : Double.POSITIVE_INFINITY;
+        double lower = greatestWith(LEVELS[2 * COUNT / 5], sketch);
+        double upper = greatestWith(LEVELS[COUNT - 1 - 2 * COUNT / 5], sketch);
+        double reach = Math.max(FENCE * Math.abs(upper - lower), kind.family() == Family.COUNT ? LEAST_COUNT_REACH : 0);
         double change = 0;
         for (int level : LEVELS) {
             double value = Math.max(lower - reach, Math.min(greatestWith(level, sketch), upper + reach));

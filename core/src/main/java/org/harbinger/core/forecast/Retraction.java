@@ -79,7 +79,10 @@ record Retraction(long sinceMillis, float chance, float step) {
     ChangepointHypothesis replacing(ChangepointHypothesis moved, float weight) {
         ChangepointHypothesis until = moved.steadyFrom(sinceMillis + 1, 0, 0, weight);
         if (step != 0) {
-            return until.then(Move.step(sinceMillis + 1, step, NOISE * step), weight);
+            ChangepointHypothesis stepped = until.then(Move.step(sinceMillis + 1, step, NOISE * step), weight);
+            // The step was measured on the sensors that were read since.
+            stepped.corroboration = moved.corroboration;
+            return stepped;
         }
         return until.isCalm() ? new ChangepointHypothesis(weight) : until;
     }

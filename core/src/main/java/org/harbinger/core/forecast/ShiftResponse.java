@@ -1,6 +1,9 @@
 package org.harbinger.core.forecast;
 
+import java.util.List;
+import java.util.function.IntSupplier;
 import org.harbinger.api.Family;
+import org.harbinger.core.forecast.Corroboration.Place;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,12 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
 
     /** Neighbours hear of a turn once this many readings have borne it out. */
     static final float CONFIRMATIONS = 5;
+
+    /**
+     * The most weight that a forecast gives to turns which have no {@link Corroboration} near its sensor. That is enough to leave the
+     * sensor unchecked, and too little to move the middle of its distribution.
+     */
+    private static final float MOST_UNCONFIRMED = 0.3f;
 
     private static final long STAGGER_REACH_MILLIS = 150_000;
     private static final float LEAST_CHANCE = 0.02f;
@@ -48,9 +57,8 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     /** The other side of such a step, and the chance of that. */
     private long otherFromMillis;
 
-    private float lat;
-    private float lon;
-    private float eastShrink;
+    private Place where = new Place(0, 0, 1);
+    private float nearbyMeters;
     private float otherChance;
     private float partOfMoves;
 
@@ -86,31 +94,95 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
      */
     final void standAt(District district, double lat, double lon, int capacity) {
         this.capacity = capacity;
-        this.lat = (float) lat;
-        this.lon = (float) lon;
-        eastShrink = district.eastShrink();
+        where = new Place((float) lat, (float) lon, district.eastShrink());
+        nearbyMeters = district.nearbyMeters;
         east = district.eastOf(lon);
         north = district.northOf(lat);
     }
 
-    /** The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone. */
-    final float atLeast(Outlook outlook, double edge, float alone) {
+    /**
+     * The chance that the sensor is at least at an edge inside the kind's range, given that chance if it were alone.
+     *
+     * @param confirmedOnly whether each hypothesis stops at its first turn that is not confirmed here
+     */
+    final float atLeast(Outlook outlook, double edge, float alone, boolean confirmedOnly) {
         float sum = 0;
         partOfMoves = 0;
         periodMillis = outlook.periodMillis();
         for (ChangepointHypothesis hypothesis : outlook.hypotheses()) {
             place(hypothesis);
+            long untilMillis = confirmedOnly ? Math.min(nowMillis, confirmedUntilMillis(hypothesis)) : nowMillis;
+            nowMillis = confirmedOnly ? Math.max(fromMillis, untilMillis) : nowMillis;
             float chance = atLeastFromPlace(hypothesis, edge, alone);
             partOfMoves += hypothesis.weight * partOfMovesFromPlace();
             if (otherChance * hypothesis.weight > LEAST_CHANCE) {
                 fromMillis = otherFromMillis;
+                nowMillis = confirmedOnly ? Math.max(fromMillis, untilMillis) : nowMillis;
                 chance += otherChance * (atLeastFromPlace(hypothesis, edge, alone) - chance);
             }
-            float spared = 1 - hypothesis.extent.chanceOfReaching(lat, lon, eastShrink);
-            sum += hypothesis.weight * (chance + spared * (alone - chance));
+            sum += hypothesis.weight * chance;
         }
         // Values near the limits of a float can overflow.
         return Float.isNaN(sum) ? alone : Math.clamp(sum, 0, 1);
+    }
+
+    /** From 0 to 1, the part of the sensor's forecast that must leave out the turns which are not confirmed here. */
+    final float partHeldBack(Outlook outlook) {
+        float unconfirmed = 0;
+        for (ChangepointHypothesis hypothesis : outlook.hypotheses()) {
+            long untilMillis = confirmedUntilMillis(hypothesis);
+            if (untilMillis < hypothesis.turnMillis()) {
+                place(hypothesis);
+                long sinceMillis = Math.max(fromMillis, untilMillis);
+                float squared = Maths.square(hypothesis.distance(sinceMillis, nowMillis))
+                        + hypothesis.variance(sinceMillis, nowMillis)
+                        + hypothesis.stagger(sinceMillis, Math.max(sinceMillis, nowMillis));
+                // A turn counts in full once it stands out from what the sensor does alone, or has overflowed.
+                float part = squared / Maths.square(ownSpread());
+                unconfirmed += hypothesis.weight * (part < 1 ? part : 1);
+            }
+        }
+        return unconfirmed > MOST_UNCONFIRMED ? 1 - MOST_UNCONFIRMED / unconfirmed : 0;
+    }
+
+    /** The last moment before the first of its turns that the sensors near this one have not confirmed. */
+    private long confirmedUntilMillis(ChangepointHypothesis hypothesis) {
+        return hypothesis.turnAfter(
+                        hypothesis.corroboration.at(where, nearbyMeters).throughMillis())
+                - 1;
+    }
+
+    /** From 0 to 1, the share of the time since the last reading in which no sensors near this one have been seen to go along. */
+    final float shareUnseen(ChangepointHypothesis hypothesis) {
+        long seenMillis = hypothesis.corroboration.at(where, nearbyMeters).readMillis();
+        return seenMillis <= track.lastMillis
+                ? 1
+                : Math.max(0, (float) (atMillis - seenMillis) / Math.max(1, ageMillis));
+    }
+
+    /** Notes in each hypothesis the latest of its turns that a reading shows this sensor to have made. */
+    final void corroborate(List<ChangepointHypothesis> hypotheses, double value, IntSupplier idHash) {
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            if (!hypothesis.corroboration.lacks(where, hypothesis, hypothesis.turnMillis())) {
+                continue;
+            }
+            place(hypothesis);
+            long turnMillis = hypothesis.turnMillis();
+            while (turnMillis != Track.NEVER
+                    && !hasGoneAlong(hypothesis, Math.max(fromMillis, turnMillis - 1), value)) {
+                turnMillis = hypothesis.turnBefore(turnMillis);
+            }
+            if (hypothesis.corroboration.lacks(where, hypothesis, turnMillis)) {
+                hypothesis.corroboration =
+                        hypothesis.corroboration.with(idHash.getAsInt(), where, turnMillis, atMillis);
+            }
+        }
+    }
+
+    /** Whether the turns since a moment undo those between the last reading and then, so that a sensor which made them all has not changed. */
+    final boolean isBackAgain(ChangepointHypothesis hypothesis, long sinceMillis) {
+        return Math.abs(hypothesis.distance(fromMillis, nowMillis))
+                < 2 * ChangepointHypothesis.UNDO_DOUBT * Math.abs(hypothesis.distance(sinceMillis, nowMillis));
     }
 
     /** From 0 to 1, how far the last {@link #atLeast} rested on the district's moves, and not on the sensor's own curve. */
@@ -124,10 +196,10 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
         return teachFromPlace(hypothesis, value, rules);
     }
 
-    /** Notes that this sensor has been seen to follow the hypothesis. */
+    /** Notes that this sensor has been seen to follow the hypothesis, for a format that stores that. */
     final void extend(ChangepointHypothesis hypothesis, LearningRules rules) {
-        if (rules.boundsDistricts()) {
-            hypothesis.extent = hypothesis.extent.with(lat, lon);
+        if (rules == LearningRules.UNCORROBORATED) {
+            hypothesis.extent = hypothesis.extent.with(where.lat(), where.lon());
         }
     }
 
@@ -177,6 +249,12 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
     boolean isLetGo(LearningRules rules) {
         return false;
     }
+
+    /** After {@link #place}: whether a reading shows that the sensor went as the hypothesis has since a moment, and not only until then. */
+    abstract boolean hasGoneAlong(ChangepointHypothesis hypothesis, long sinceMillis, double value);
+
+    /** About how far the sensor may have gone alone since its last reading, as a move's distance. */
+    abstract float ownSpread();
 
     /** Anything smaller is weather. */
     abstract float leastMove();

@@ -85,8 +85,19 @@ final class StateShiftResponse extends ShiftResponse {
     }
 
     @Override
+    boolean hasGoneAlong(ChangepointHypothesis hypothesis, long sinceMillis, double value) {
+        return (value - 0.5) * hypothesis.distance(sinceMillis, nowMillis) > 0
+                && (value != track.value || isBackAgain(hypothesis, sinceMillis));
+    }
+
+    @Override
+    float ownSpread() {
+        return USUAL_SHARE / 4;
+    }
+
+    @Override
     boolean isFarFromAnchor(float distance) {
-        return Math.abs(distance) > USUAL_SHARE / 4;
+        return Math.abs(distance) > ownSpread();
     }
 
     @Override

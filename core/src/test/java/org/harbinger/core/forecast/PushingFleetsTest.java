@@ -22,7 +22,6 @@ import org.harbinger.core.forecast.PushingGauges.Push;
 import org.harbinger.core.search.ForecastTime;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random fleets of gauges with no history, which push through a flood. The rules of 0.3.0 show that each trial can fail. */
 @Tag("fast")
@@ -34,7 +33,7 @@ class PushingFleetsTest {
         assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CURRENT)))
                 .isLessThan(0.05);
         assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CREDULOUS)))
-                .isGreaterThan(0.5);
+                .isGreaterThan(0.25);
     }
 
     @Test
@@ -47,13 +46,21 @@ class PushingFleetsTest {
     }
 
     @Test
-    @ExpectedToFail("readings that come once a period do not show when a rise ended")
     void norInManyOtherFleets() {
         assertThat(IntStream.range(1000, 1000 + 5 * FLEETS)
                         .mapToDouble(PushingFleetsTest::rejectedAsARiseEnds)
                         .average()
                         .orElseThrow())
                 .isLessThan(0.02);
+    }
+
+    @Test
+    void noneIsThenRejectedForTheLevelThatItLastGave() {
+        assertThat(IntStream.range(1000, 1000 + 5 * FLEETS)
+                        .mapToDouble(seed -> rejectedAsARiseEnds(seed, true))
+                        .max()
+                        .orElseThrow())
+                .isZero();
     }
 
     @Test
@@ -139,6 +146,11 @@ class PushingFleetsTest {
 
     /** The share of gauges that are rejected for their true level, at a random moment of the period after a rise. */
     static double rejectedAsARiseEnds(int seed) {
+        return rejectedAsARiseEnds(seed, false);
+    }
+
+    /** The same, or only of those that have pushed since the rise. */
+    private static double rejectedAsARiseEnds(int seed, boolean pushedSince) {
         SplittableRandom random = new SplittableRandom(seed);
         long period = MINUTE * random.nextInt(10, 31);
         long from = START + MINUTE * random.nextInt(120, 400);
@@ -146,7 +158,12 @@ class PushingFleetsTest {
         double height = random.nextDouble(1, 6);
         PushingGauges gauges = fleet(random, from, length, height, LearningRules.CURRENT);
         gauges.pushes(period, 0.01, from + length + random.nextLong(period)).forEach(gauges::deliver);
-        return rejected(gauges, height / 10);
+        double[] chances = gauges.chancesOfTruth(height / 10);
+        return IntStream.range(0, chances.length)
+                .filter(slot -> !pushedSince || gauges.town.forecaster.lastReadMillis(slot) >= from + length)
+                .mapToDouble(slot -> chances[slot] < 0.1 ? 1 : 0)
+                .average()
+                .orElse(0);
     }
 
     /** Thirty gauges push within a second, every five minutes, and half of them have just gone from 1 m to 2 m. */

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Gauges that push together rose by a metre 70 minutes ago. Now one of them gives a wild reading. */
 @Tag("fast")
@@ -43,9 +42,6 @@ class SpikeAfterAFloodTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It passes for a second flood: journal/bugs/spike-after-flood-moves-all.md",
-            withExceptions = AssertionError.class)
     void aSpikeAsLargeAsTheFloodSwaysNobody() {
         Forecaster forecaster = afterASpike(1, back -> back < 7 && back >= 4 ? 2 : 1);
 
@@ -53,9 +49,6 @@ class SpikeAfterAFloodTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It passes for a turn of the flood: journal/bugs/spike-after-flood-moves-all.md",
-            withExceptions = AssertionError.class)
     void norDoesOneDuringAQuickRise() {
         Forecaster forecaster = afterASpike(50, back -> 2 - Math.min(back, 2) / 2.0);
 

@@ -133,7 +133,7 @@ public final class ShardState {
         relearnt = header.getRelearnt();
         rulesVersion =
                 header.getSaferRules() ? Math.max(ClusterVersion.SAFER_RULES.number(), header.getRulesVersion()) : 0;
-        forecaster.learnBy(saferRules() ? LearningRules.CURRENT : LearningRules.CREDULOUS);
+        forecaster.learnBy(learningRules());
         time = header.getTime();
         kindModel = header.getKindModel();
     }
@@ -227,15 +227,23 @@ public final class ShardState {
         IntStream.range(0, table.slots())
                 .filter(table::isLive)
                 .forEach(slot -> ReadingOrder.withholdIfDisputed(this, slot));
+        contents.forecaster().learnBy(learningRules());
     }
 
     void takeSaferRules() {
         rulesVersion = ClusterVersion.SAFER_RULES.number();
-        contents.forecaster().learnBy(LearningRules.CURRENT);
+        contents.forecaster().learnBy(learningRules());
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
         Restatements.noteEarlierPushes(this);
         UnrecordedMoves.note(this);
         UnseenArms.assumeForEarlierLosses(this);
+    }
+
+    private LearningRules learningRules() {
+        if (uses(ClusterVersion.RELEASE_0_5)) {
+            return LearningRules.CURRENT;
+        }
+        return saferRules() ? LearningRules.UNCORROBORATED : LearningRules.CREDULOUS;
     }
 
     /** For a sensor whose readings came without their order. */
