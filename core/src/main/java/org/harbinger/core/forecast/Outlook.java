@@ -33,6 +33,9 @@ record Outlook(
     /** How many sensors of a usual district are on patrol at a time. */
     private static final int USUAL_PATROL = 6;
 
+    /** A district of this many sensors repays a patrol at the usual price, with a little to spare. */
+    private static final int LEAST_REPAYING = 128;
+
     private static final int AGES = 8;
     private static final long RECENT_MILLIS = 300_000;
     private static final float LEAST_WEIGHT = 0.002f;
@@ -245,10 +248,23 @@ record Outlook(
 
     /** The share of the district's forecasts that a reading now is expected to put right. */
     float worth(int slot, long nowMillis) {
-        float seconds = Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
-        boolean onPatrol = isOnPatrol(slot, PATROL_ONE_IN, nowMillis);
-        float neglect = onPatrol && seconds > Math.max(PATROL_SECONDS / 8, patrolSeconds) ? PATROL_WORTH : 0;
+        float seconds = secondsUnread(nowMillis);
+        float neglect = isDuePatrol(slot, nowMillis) ? PATROL_WORTH : 0;
         return Math.min(1, neglect + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
+    }
+
+    /** In neighbours' reads, what a patrol of a small district needs beyond its {@link #worth} in order to be made. */
+    float smallPatrolWorth(int slot, int sensors, long nowMillis) {
+        return sensors < LEAST_REPAYING && isDuePatrol(slot, nowMillis) ? PATROL_WORTH * (LEAST_REPAYING - sensors) : 0;
+    }
+
+    private boolean isDuePatrol(int slot, long nowMillis) {
+        return secondsUnread(nowMillis) > Math.max(PATROL_SECONDS / 8, patrolSeconds)
+                && isOnPatrol(slot, PATROL_ONE_IN, nowMillis);
+    }
+
+    private float secondsUnread(long nowMillis) {
+        return Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
     }
 
     /** In neighbours' reads. A first patrol is made only once, so a district of any size gets one as large as a usual district's. */

@@ -12,7 +12,6 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The air turns bad over a district that nobody is asking about. A patrol should find that within about five minutes. */
 class PatrolTest {
@@ -27,9 +26,6 @@ class PatrolTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It does not repay a patrol: journal/bugs/restored-sensors-never-patrolled.md",
-            withExceptions = AssertionError.class)
     void soIsOneOverASmallDistrict() {
         assertThat(rejectedTenMinutesIntoAStorm(60)).isZero();
     }
