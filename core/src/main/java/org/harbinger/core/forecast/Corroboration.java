@@ -78,6 +78,10 @@ final class Corroboration {
         return Voucher.NOBODY;
     }
 
+    boolean hasEnoughAnywhere(long turnMillis) {
+        return vouchers.length >= ENOUGH && vouchers[ENOUGH - 1].throughMillis >= turnMillis;
+    }
+
     /** Whether it would add anything that a sensor at a place has just been seen to make one of a hypothesis's turns. */
     boolean lacks(Place place, ChangepointHypothesis hypothesis, long turnMillis) {
         Voucher known = at(place, SAME_PLACE_METERS);

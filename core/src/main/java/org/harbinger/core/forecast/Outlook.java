@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param hypotheses copies of the few that matter, with weights that add up to one
  * @param doubt from 0 to 1, how much of what the district is doing now another reading would settle
+ * @param unconfirmed the weight of the hypotheses that have moved most sensors far, in a last turn that too few have confirmed
  * @param turnsPerSecond the chance of a turn that no reading has shown, each second since {@code readMillis}
  * @param patrolSeconds how long after {@code readMillis} it is due a patrol
  * @param disturbance from 0 to 1, how surely and how lately most of the district has moved
@@ -17,12 +18,13 @@ import java.util.List;
 record Outlook(
         List<ChangepointHypothesis> hypotheses,
         float doubt,
+        float unconfirmed,
         float turnsPerSecond,
         float patrolSeconds,
         long readMillis,
         float disturbance,
         long periodMillis) {
-    static final Outlook CALM = new Outlook(List.of(), 0, 0, Float.MAX_VALUE, 0, 0, 0);
+    static final Outlook CALM = new Outlook(List.of(), 0, 0, 0, Float.MAX_VALUE, 0, 0, 0);
 
     private static final int MOST_HYPOTHESES = 4;
     /** A district that nobody has read for this long is worth a few reads, or the first query after a storm would be misled. */
@@ -35,6 +37,9 @@ record Outlook(
 
     /** A district of this many sensors repays a patrol at the usual price, with a little to spare. */
     private static final int LEAST_REPAYING = 128;
+
+    /** A likely turn is held back from forecasts until it is confirmed, and one or two readings would leave it at that. */
+    private static final float CONFIRMING_WORTH = 0.05f;
 
     private static final int AGES = 8;
     private static final long RECENT_MILLIS = 300_000;
@@ -141,11 +146,25 @@ record Outlook(
         return new Outlook(
                 hypotheses,
                 doubt > 0 ? Math.min(1, doubt) : 0,
+                unconfirmed(hypotheses, nowMillis, noise),
                 clarity * belief.turnsPerSecond(nowMillis, clarity),
                 PATROL_SECONDS / Maths.sqrt(clarity) - (1 - clarity) * belief.unwatchedSeconds(),
                 belief.readMillis(),
                 disturbance,
                 periodMillis);
+    }
+
+    private static float unconfirmed(List<ChangepointHypothesis> hypotheses, long nowMillis, float noise) {
+        float sum = 0;
+        for (ChangepointHypothesis hypothesis : hypotheses) {
+            long turnMillis = hypothesis.turnMillis();
+            boolean awaited = !hypothesis.isCalm()
+                    && hypothesis.share() > 0.5f
+                    && !hypothesis.corroboration.hasEnoughAnywhere(turnMillis)
+                    && 4 * Maths.square(hypothesis.distance(turnMillis - 1, nowMillis)) > noise;
+            sum += awaited ? hypothesis.weight : 0;
+        }
+        return sum;
     }
 
     /** The mean distance that it gives sensors of several ages, which hardly depends on the very moment of an old step. */
@@ -247,10 +266,13 @@ record Outlook(
     }
 
     /** The share of the district's forecasts that a reading now is expected to put right. */
-    float worth(int slot, long nowMillis) {
+    float worth(int slot, long lastMillis, long nowMillis) {
         float seconds = secondsUnread(nowMillis);
         float neglect = isDuePatrol(slot, nowMillis) ? PATROL_WORTH : 0;
-        return Math.min(1, neglect + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
+        // Only a sensor that was last read before a turn is asked to confirm it, so none is asked twice.
+        float confirming = unconfirmed > 0.5f && turnedSince(lastMillis) > 0.5f ? CONFIRMING_WORTH : 0;
+        return Math.min(
+                1, neglect + confirming + doubt + turnsPerSecond * seconds * Math.min(1, seconds / NOTICE_SECONDS));
     }
 
     /** In neighbours' reads, what a patrol of a small district needs beyond its {@link #worth} in order to be made. */
