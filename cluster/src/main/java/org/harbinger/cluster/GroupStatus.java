@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostData whether it waits because most voters have lost their data, which only the operator can get over
  * @param awaitsWitnesses whether its members would do, and its gate waits only because of its {@link Witnesses}
  * @param incomplete whether it is new or damaged, and has not caught up since
+ * @param generation rises with each {@linkplain Replicas#recover forced recovery} of the group
  * @param outlook what an {@link org.harbinger.cluster.replica.Electorate} needs to know of it; empty while it loads or hears a leader
  */
 public record GroupStatus(
@@ -34,4 +35,5 @@ public record GroupStatus(
         boolean lostData,
         boolean awaitsWitnesses,
         boolean incomplete,
+        long generation,
         ByteString outlook) {}

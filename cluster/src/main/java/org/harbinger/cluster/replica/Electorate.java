@@ -36,7 +36,8 @@ public final class Electorate {
 
     static Outlook outlookOf(Replica replica) {
         Outlook.Builder outlook = Outlook.newBuilder()
-                .setGeneration(replica.store.latestKnownGeneration())
+                .setGeneration(
+                        replica.store.isOnlyStopped() ? replica.generation() : replica.store.latestKnownGeneration())
                 .setSuperseded(replica.store.isSuperseded())
                 .setSeatId(replica.seat.id())
                 .setStanding(replica.gate.standing(0));
@@ -73,7 +74,7 @@ public final class Electorate {
     private boolean winsOnceGatesOpen(String candidate, List<String> active) {
         return mayStand(candidate)
                 && active.stream().allMatch(other -> reaches(lastOf(candidate), lastOf(other)))
-                && membersOf(candidate).isQuorum(voter -> answers.test(voter.server()));
+                && membersOf(candidate).isQuorum(voter -> answers.test(voter.server()) && !isStopped(voter.server()));
     }
 
     /** The survey that a replica behind its gate makes, with every answer that it can get. */
@@ -98,6 +99,10 @@ public final class Electorate {
     private boolean takesPart(String server) {
         Outlook outlook = outlook(server);
         return outlook.hasStanding() && outlook.getGeneration() == generation && !outlook.getSuperseded();
+    }
+
+    private boolean isStopped(String server) {
+        return outlook(server).getSuperseded() && outlook(server).getGeneration() == generation;
     }
 
     private boolean mayStand(String server) {

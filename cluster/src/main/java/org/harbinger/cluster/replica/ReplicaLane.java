@@ -184,13 +184,16 @@ final class ReplicaLane {
         if (replica != null && in.getGeneration() > replica.generation()) {
             replica.generations.meetLater(in);
             replica = replicas.get(in.getGroup());
+        } else if (replica != null && in.getGeneration() == replica.generation() && replica.store.isOnlyStopped()) {
+            replica.generations.meetOwn(in);
+            replica = replicas.get(in.getGroup());
         }
         if (in.hasInstall()) {
             replica = install(replica, in);
         }
         boolean forAnySeat = in.hasSurvey() || in.hasStanding();
         if (replica == null || replica.store.isSuperseded() || (!forAnySeat && in.getToId() != replica.seat.id())) {
-            answerForNobody(fromServer, in);
+            answerForNobody(fromServer, in, replica);
             return;
         }
         Replica addressee = replica;
@@ -228,9 +231,13 @@ final class ReplicaLane {
         return id > held || (id != held && !existing.store.isIncomplete() && held > existing.core.lastIndex());
     }
 
-    private void answerForNobody(String fromServer, Envelope in) {
+    /** A superseded replica passes on its news, or an old copy of the one that took over could go on as if none had. */
+    private void answerForNobody(String fromServer, Envelope in, @Nullable Replica other) {
         Envelope.Builder answer =
                 Messages.replyTo(in).setCannotStore(server.log().isStalled());
+        if (other != null && other.store.isSuperseded() && !other.store.isOnlyStopped()) {
+            answer.setGeneration(Math.max(in.getGeneration(), other.store.latestKnownGeneration()));
+        }
         if (in.hasSurvey()) {
             send(
                     fromServer,

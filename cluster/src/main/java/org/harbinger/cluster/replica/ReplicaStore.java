@@ -69,6 +69,11 @@ final class ReplicaStore implements RaftStore {
         return state.getSupersededBy() != 0;
     }
 
+    /** Whether it is superseded by a takeover that may never have happened. */
+    boolean isOnlyStopped() {
+        return state.getOnlyStopped();
+    }
+
     long latestKnownGeneration() {
         return Math.max(charter().getGeneration(), state.getSupersededBy());
     }

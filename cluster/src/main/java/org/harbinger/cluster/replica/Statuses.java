@@ -45,6 +45,7 @@ final class Statuses {
                 replica.store.isSuperseded() ? replica.generations.isOrphaned() : replica.gate.findsDataLost(),
                 !replica.cannotStore() && replica.gate.awaitsWitnesses(),
                 replica.store.hasOnlyAPart(),
+                replica.generation(),
                 replica.hearsLeader()
                         ? ByteString.EMPTY
                         : Electorate.outlookOf(replica).toByteString());
@@ -53,6 +54,9 @@ final class Statuses {
     private static @Nullable String waiting(Replica replica) {
         if (replica.cannotStore()) {
             return "the disk is full or failing";
+        }
+        if (replica.store.isOnlyStopped()) {
+            return "a forced recovery has stopped it, and has not finished";
         }
         if (replica.store.isSuperseded()) {
             return "kept until the recovered group has a second copy";

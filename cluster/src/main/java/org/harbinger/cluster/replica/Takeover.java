@@ -29,7 +29,10 @@ final class Takeover {
 
     private Takeover() {}
 
-    /** Picks the survivor and tells it to take over. All must answer, since a silent one may be the best. Thread-safe. */
+    /**
+     * Picks the survivor, tells it to take over, and then tells the others. All must answer at first, since a silent one may be the
+     * best. Thread-safe.
+     */
     static CompletableFuture<String> run(
             LocalServer server, long group, List<String> servers, ByteString firstCommand) {
         RecoveryRequest question = RecoveryRequest.newBuilder().setGroup(group).build();
@@ -52,15 +55,27 @@ final class Takeover {
                             .orElseThrow();
                     // The wall clock orders two recoveries of which neither has heard of the other.
                     long generation = Math.max(latest + 1, server.host().clock().wallMillis());
-                    return call(
-                            server,
-                            best.server,
-                            question.toBuilder()
-                                    .setGeneration(generation)
-                                    .setFirstCommand(firstCommand)
-                                    .build());
-                })
-                .thenApply(Survivor::server);
+                    RecoveryRequest order = question.toBuilder()
+                            .setGeneration(generation)
+                            .setFirstCommand(firstCommand)
+                            .build();
+                    RecoveryRequest news =
+                            question.toBuilder().setSupersededBy(generation).build();
+                    return call(server, best.server, order)
+                            .thenCompose(_ -> CompletableFuture.allOf(servers.stream()
+                                    .filter(other -> !other.equals(best.server))
+                                    .map(other -> call(server, other, news).handle((_, _) -> other))
+                                    .toArray(CompletableFuture<?>[]::new)))
+                            .thenApply(_ -> best.server);
+                });
+    }
+
+    /** Thread-safe. */
+    static CompletableFuture<Void> stopAll(LocalServer server, long group, List<String> servers) {
+        RecoveryRequest request =
+                RecoveryRequest.newBuilder().setGroup(group).setStops(true).build();
+        return CompletableFuture.allOf(
+                servers.stream().map(name -> call(server, name, request)).toArray(CompletableFuture<?>[]::new));
     }
 
     private static Survivor choose(long group, List<Survivor> survivors) {
@@ -84,7 +99,15 @@ final class Takeover {
     /** The survivor's side, on the group's loop. */
     static CompletableFuture<Envelope> serve(ReplicaLane lane, RecoveryRequest request) {
         Replica replica = lane.replica(request.getGroup());
-        if (replica != null && request.getGeneration() > replica.store.latestKnownGeneration()) {
+        if (replica != null && request.getStops()) {
+            replica.generations.stop();
+            replica = lane.replica(request.getGroup());
+        } else if (replica != null && request.getSupersededBy() > replica.generation()) {
+            replica.generations.meetLater(Envelope.newBuilder()
+                    .setGeneration(request.getSupersededBy())
+                    .build());
+            replica = lane.replica(request.getGroup());
+        } else if (replica != null && request.getGeneration() > replica.store.latestKnownGeneration()) {
             Checkpoint contents = alone(Generations.best(replica.store.contents()), replica.seat.server(), request);
             lane.restart(replica, contents, new Survey.Bar(contents.getState().getTerm(), Checkpoints.last(contents)));
             replica = lane.replica(request.getGroup());
@@ -116,6 +139,7 @@ final class Takeover {
                         .clearFenced()
                         .setIncomplete(false)
                         .clearSupersededBy()
+                        .clearOnlyStopped()
                         .setMemberId(self.getId())
                         .setCharter(before.getCharter().toBuilder()
                                 .setGeneration(request.getGeneration())

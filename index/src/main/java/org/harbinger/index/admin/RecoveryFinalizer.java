@@ -108,12 +108,12 @@ record RecoveryFinalizer(
         });
     }
 
-    /** Gives the lines for the operator. */
-    CompletableFuture<List<String>> finish(long epoch) {
+    /** Gives the lines for the operator. {@code found} is the run's last look at the groups. */
+    CompletableFuture<List<String>> finish(long epoch, Diagnosis found) {
         long firstEpoch = recoveryIn(metadata.topology()).getEpoch();
         return placed(epoch)
                 .thenCompose(this::look)
-                .thenCompose(all -> metadata.edit(deadline(), seen -> withEmptied(epoch, seen, all))
+                .thenCompose(all -> metadata.edit(deadline(), seen -> withEmptied(epoch, seen, all, found))
                         .thenCompose(held -> refit(held, all)))
                 .thenCompose(done -> announcer
                         .outliveCounts()
@@ -183,11 +183,11 @@ record RecoveryFinalizer(
     }
 
     /** Saved before any shard is opened or cut back, since nothing shows it afterwards. */
-    private static List<Entry> withEmptied(long epoch, Topology seen, List<Seen> all) {
+    private static List<Entry> withEmptied(long epoch, Topology seen, List<Seen> all, Diagnosis found) {
         ClusterEntry.Builder cluster = Recoveries.heldBy(epoch, seen);
         Recovery.Builder recovery = cluster.getRepairsBuilder().getRecoveryBuilder();
         ofKindsAtRisk(seen, all)
-                .filter(one -> wasEmptied(seen, one) && all.stream().noneMatch(other -> other.covers(one)))
+                .filter(one -> wasEmptied(seen, one, found) && all.stream().noneMatch(other -> other.covers(one)))
                 .map(one -> one.group.getId())
                 .filter(id -> !recovery.getEmptiedList().contains(id))
                 .forEach(recovery::addEmptied);
@@ -214,17 +214,19 @@ record RecoveryFinalizer(
 
     /**
      * A survivor that held anything has applied its first command. A replacement holds at most the writes that were under
-     * way.
+     * way. A shard that elected a leader after an interrupted run has had no first command, and may simply have no sensors.
      */
-    private static boolean wasEmptied(Topology seen, Seen shard) {
+    private static boolean wasEmptied(Topology seen, Seen shard, Diagnosis found) {
         long floor = Recoveries.versionFloor(recoveryIn(seen).getEpoch());
         boolean isReplacement =
                 shard.group.getId() >= Recoveries.groupFloor(recoveryIn(seen).getEpoch());
+        boolean wasNotForced =
+                isNoted(seen, forced -> forced.getGroup() == shard.group.getId() && found.hasElectedInstead(forced));
         return !shard.isOpen()
                 || isNoted(seen, forced -> forced.getGroup() == shard.group.getId() && forced.getIncomplete())
                 || (isForced(seen, shard.group)
                         && shard.info.getVersionFloor() < floor
-                        && (isReplacement || shard.info.getSensors() == 0));
+                        && (isReplacement || (shard.info.getSensors() == 0 && !wasNotForced)));
     }
 
     private static boolean isForced(Topology seen, GroupEntry group) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.harbinger.cluster.Replicas;
 import org.harbinger.index.metadata.wire.WatchReply;
 
 /**
@@ -34,12 +35,28 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
                         + ", which may know of a later membership");
             }
         }
-        return wasAway ? doubtOfRecovery().or(this::doubtOfMarks) : doubtOfMarks();
+        return wasAway ? doubtOfHolders().or(this::doubtOfCount).or(this::doubtOfMarks) : doubtOfMarks();
     }
 
     /** Whether most of all servers have answered. It is quick to say no, which {@link #doubt} is not. */
     public boolean heardMost() {
         return 2 * replies.size() > newest.servers().size();
+    }
+
+    /**
+     * How many of all servers must answer after a long stop: 3 of 3, 3 of 4, 4 of 5, 4 of 6. A recovery is saved by most of them, so
+     * two of those answer, and at most one of the two is on an old copy of its folder.
+     */
+    static int answersNeeded(int servers) {
+        return Math.min(servers, Math.ceilDiv(servers, 2) + 1);
+    }
+
+    /** Whether so few have answered that all may have missed a recovery. */
+    public boolean mayAllHaveMissedRecovery() {
+        int servers = newest.servers().size();
+        return !hasSeatThatStayed()
+                && !heardEveryVoter()
+                && servers - silent(newest.serverNames()).size() < answersNeeded(servers);
     }
 
     /** The servers that answered with a whole replica of the metadata. */
@@ -72,11 +89,31 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
     }
 
     /** A seat that has been running all along would have answered a recovery, and so rules one out. */
-    private Optional<String> doubtOfRecovery() {
+    private boolean hasSeatThatStayed() {
+        return intact().stream().anyMatch(seat -> !replyOf(seat).getWasAway());
+    }
+
+    /** Among three or more voters, two have stopped their replicas for any recovery, so the other servers could add nothing. */
+    private boolean heardEveryVoter() {
         List<String> intact = intact();
-        if (intact.stream().anyMatch(seat -> !replyOf(seat).getWasAway())) {
+        return !intact.isEmpty()
+                && intact.stream()
+                        .map(seat -> replyOf(seat).getMetadataVotersList())
+                        .allMatch(voters -> voters.size() >= Replicas.SMALLEST_SIZE && intact.containsAll(voters));
+    }
+
+    private Optional<String> doubtOfCount() {
+        return mayAllHaveMissedRecovery()
+                ? Optional.of("no answer from " + String.join(", ", silent(newest.serverNames()))
+                        + ", which may know of a forced recovery")
+                : Optional.empty();
+    }
+
+    private Optional<String> doubtOfHolders() {
+        if (hasSeatThatStayed()) {
             return Optional.empty();
         }
+        List<String> intact = intact();
         List<String> doubts = new ArrayList<>();
         for (Server server : MetadataHolders.of(newest)) {
             if (!replies.containsKey(server.name())) {

@@ -130,6 +130,7 @@ public final class MetadataWitnesses implements Witnesses {
      * all just started can take longer in every round.
      */
     private CompletableFuture<ControlSeats> consult(boolean mayHurry) {
+        boolean counts = watch.absence().isLong() && !watch.absence().isExcused();
         Map<String, WatchReply> replies = new ConcurrentHashMap<>();
         CompletableFuture<Void> enough = new CompletableFuture<>();
         CompletableFuture<?> all = Futures.each(
@@ -140,7 +141,8 @@ public final class MetadataWitnesses implements Witnesses {
                             ControlSeats seats = new ControlSeats(metadata.topology(), replies);
                             if (!enough.isDone()
                                     && seats.heardMost()
-                                    && seats.doubt(false).isEmpty()) {
+                                    && seats.doubt(false).isEmpty()
+                                    && !(counts && seats.mayAllHaveMissedRecovery())) {
                                 enough.complete(null);
                             }
                         })

@@ -210,6 +210,7 @@ public final class Reporter {
                 .setLostData(status.lostData())
                 .setAwaitsWitnesses(status.awaitsWitnesses())
                 .setIncomplete(status.incomplete())
+                .setGeneration(status.generation())
                 .setOutlook(status.outlook())
                 .setWaiting(Objects.requireNonNullElse(status.waiting(), ""));
         if (group.isLeading()) {

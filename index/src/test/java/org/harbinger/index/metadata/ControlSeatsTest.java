@@ -6,6 +6,7 @@ import static org.harbinger.index.MetadataWaits.startAfter;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
@@ -115,6 +116,36 @@ class ControlSeatsTest {
                         .getFirst()
                         .leader())
                 .isNotEmpty();
+    }
+
+    /** The metadata has two voters, so a recovery could have gone on from one of them, which may now be on an old copy. */
+    @Test
+    void shouldWaitUntilTwoOfAnyMajorityOfTheServersHaveAnswered() {
+        cluster = TestCluster.withThreeCopies(1, 7);
+        cluster.settle();
+        List<String> seats = seats();
+        List<String> others = cluster.running().stream()
+                .filter(server -> !seats.contains(server))
+                .toList();
+        cluster.machine(seats.getLast()).losePower();
+        cluster.runSeconds(8);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+
+        startAfter(
+                cluster,
+                Stream.concat(seats.stream(), Stream.of(others.getFirst())).toList(),
+                120);
+
+        MetadataWaits.assertWaitsFor(cluster, "which may know of a forced recovery");
+        startAfter(cluster, others.subList(1, 2), 0);
+        assertThat(cluster.status().groups().getFirst().leader()).isNotEmpty();
+    }
+
+    @Test
+    void shouldNeedTheFewestAnswersThatIncludeTwoOfEveryMajority() {
+        assertThat(List.of(1, 2, 3, 4, 5, 6, 7, 1_000))
+                .map(ControlSeats::answersNeeded)
+                .containsExactly(1, 2, 3, 3, 4, 4, 5, 501);
     }
 
     @Test
