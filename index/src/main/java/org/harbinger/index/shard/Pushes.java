@@ -162,7 +162,8 @@ final class Pushes {
             UnusableReadings.takeMisdatedPush(state, slot, push, value);
             return PushFate.PUSH_FATE_KNOWN;
         }
-        int capacity = ImpossibleValues.bindingCapacity(state, slot, push.getAsOfMs());
+        // A LoRaWAN uplink has an as_of too, but only a feed says with each count that its station is in service.
+        int capacity = ImpossibleValues.bindingCapacity(state, slot, push.getReopens() ? push.getAsOfMs() : 0);
         boolean impossible = push.hasValue() && !state.contents.kind().accepts(value, capacity);
         if (impossible || push.getUnknown()) {
             forgetIfMisdated(state, slot, nowMillis);

@@ -53,7 +53,9 @@ class StatementsThroughBackupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOverfullStationStillMatches(boolean registeredFirst) {
-        restoreAfter(registeredFirst, PushedReading.of("d", 40, startMillis).asOf(startMillis));
+        restoreAfter(
+                registeredFirst,
+                PushedReading.of("d", 40, startMillis).asOf(startMillis).reopening());
 
         assertThat(row().label(0)).isEqualTo(Label.PREDICTED_MATCH);
     }

@@ -197,7 +197,12 @@ class UnusableReadingsTest {
         dock.setCapacity(10);
         assertThat(dock.push(40, dock.nowMillis - 2_000)).isEqualTo(PUSH_FATE_IMPOSSIBLE);
 
-        assertThat(dock.push(40, dock.nowMillis - 1_000, dock.nowMillis)).isEqualTo(PUSH_FATE_NEWEST);
+        // A LoRaWAN uplink has an as_of too, and does not say that the sensor is in service.
+        assertThat(dock.push(40, dock.nowMillis - 1_500, dock.nowMillis - 1_500))
+                .isEqualTo(PUSH_FATE_IMPOSSIBLE);
+
+        new Line(40, dock.nowMillis - 1_000, dock.nowMillis).sendTo(dock);
+        assertThat(dock.reading()).isEqualTo(40);
         dock.restart();
         dock.setCapacity(8);
         dock.moveToAnotherShard(0, 9);
