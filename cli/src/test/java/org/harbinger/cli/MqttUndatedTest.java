@@ -73,6 +73,29 @@ class MqttUndatedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
+    void aRestartPutsNoTrustedRetainedValueInDoubt(boolean version5, @TempDir Path folder) throws Exception {
+        Uploader uploader = new Uploader(this::push, RealHost.CLOCK, warnings::add);
+        try (Mosquitto broker = new Mosquitto(folder, "allow_anonymous true")) {
+            broker.publish("docks/1", List.of("{\"id\": \"quiet\", \"value\": 1}"), "--retain");
+            // This session has had the retained message, and has acknowledged it.
+            Mosquitto.run(new ProcessBuilder(
+                    ("mosquitto_sub -h 127.0.0.1 -c -i bridge -q 1 -t docks/# -C 1 -p " + broker.port).split(" ")));
+
+            try (var _ = new RunningBridge(broker, version5, uploader, Undated.EVEN_IF_RETAINED, "")) {
+                broker.publish(
+                        "docks/2",
+                        List.of(
+                                "{\"id\": \"live\", \"value\": 2}",
+                                "{\"id\": \"dated\", \"value\": 3, \"time\": 1700000000}"));
+
+                assertThat(List.of(takeValue().id(), takeValue().id())).containsOnly("live", "dated");
+                assertThat(doubted).doesNotContain("quiet");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
     void aBrokerThatReplacesClientIdsIsRefusedAndKeepsItsBacklog(boolean version5, @TempDir Path folder)
             throws Exception {
         Uploader stuck = new Uploader(_ -> new CompletableFuture<>(), RealHost.CLOCK, warnings::add);

@@ -57,8 +57,10 @@ public final class MqttBridge implements AutoCloseable {
     public void connect(Broker broker, String clientId, Undated undated) throws IOException, InterruptedException {
         subscribe(new Subscription(broker, clientId, Delivery.DURABLE, reader.filters(), new Dated(), clock));
         if (undated != Undated.NONE) {
-            Delivery live = undated == Undated.UNLESS_RETAINED ? Delivery.LIVE_WITH_RETAIN_FLAGS : Delivery.LIVE;
-            subscribe(new Subscription(broker, clientId + "-live", live, reader.filters(), new Live(), clock));
+            boolean keepsFlags = undated == Undated.UNLESS_RETAINED;
+            Delivery live = keepsFlags ? Delivery.LIVE_WITH_RETAIN_FLAGS : Delivery.LIVE;
+            subscribe(
+                    new Subscription(broker, clientId + "-live", live, reader.filters(), new Live(keepsFlags), clock));
         }
     }
 
@@ -93,9 +95,17 @@ public final class MqttBridge implements AutoCloseable {
     }
 
     private final class Dated implements Subscription.Receiver {
+        private boolean isSessionKept;
+
         @Override
         public void take(Message message) {
-            takeDated(message);
+            // A session keeps what is published at QoS 1 or 2, so the retained copy of such a message is no news.
+            takeDated(message, isSessionKept && message.retained() && message.acknowledge() != null);
+        }
+
+        @Override
+        public void began(long millis) {
+            isSessionKept = false;
         }
 
         @Override
@@ -105,14 +115,24 @@ public final class MqttBridge implements AutoCloseable {
 
         @Override
         public void expectRepeats() {
+            isSessionKept = true;
             queue.makeRoomForRepeats();
         }
     }
 
     private final class Live implements Subscription.Receiver {
+        private final boolean keepsRetainFlags;
+
+        Live(boolean keepsRetainFlags) {
+            this.keepsRetainFlags = keepsRetainFlags;
+        }
+
         @Override
         public void take(Message message) {
-            takeUndated(message);
+            // Otherwise the flag marks a copy that the broker sends at each connection. The durable one judges that.
+            if (keepsRetainFlags || !message.retained()) {
+                takeUndated(message);
+            }
         }
 
         @Override
@@ -126,15 +146,16 @@ public final class MqttBridge implements AutoCloseable {
         }
     }
 
-    private void takeDated(Message message) {
+    private void takeDated(Message message, boolean isKnownCopy) {
         String origin = message.origin();
         List<Uploader.Entry> entries = new ArrayList<>(1);
         for (Sample sample : reader.read(message, problem -> uploader.refuse(origin, problem))) {
             if (sample.sentMillis().isPresent()) {
                 entries.add(entryOf(sample, sample.sentMillis().getAsLong(), origin));
-            } else {
+            } else if (!isKnownCopy) {
                 missed.doubtMillis(sample.sensor(), clock.wallMillis())
-                        .ifPresent(millis -> entries.add(entryOf(Sample.unknown(sample.sensor()), millis, origin)));
+                        .ifPresent(millis -> entries.add(
+                                entryOf(Sample.unknown(sample.sensor()), millis - sample.ageMillis(), origin)));
             }
         }
         if (message.acknowledge() == null) {

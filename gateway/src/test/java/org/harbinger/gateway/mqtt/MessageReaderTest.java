@@ -359,21 +359,21 @@ class MessageReaderTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-        JSON       | {'id': 'a', 'value': 7                          | nor valid JSON
-        JSON       | 7                                               | has no id at /id
-        JSON       | " "                                             | has no id at /id
-        JSON       | {'id': ['a'], 'value': 7}                       | has no id at /id
-        JSON       | {'id': 'a\\n', 'value': 7}                      | control characters
-        JSON       | {'id': 'a', 'value': 1e999}                     | has no number
-        JSON       | {'id': 'a', 'value': 7, 'fault': 1}             | undeclared members fault
-        JSON       | {'id': 'a', 'value': 7, 'taken_at': 'noon'}     | at /taken_at
-        JSON       | {'id': 'a', 'value': 7, 'time': {}}             | at /time
-        CHIRPSTACK | {'devEUI': 'AgI=', 'fPort': 5}                  | check --format
-        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'object': {}}  | at /time
-        CHIRPSTACK | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'time': 1800000000} | give the device a codec
+        JSON       | false | {'id': 'a', 'value': 7                          | nor valid JSON
+        JSON       | false | 7                                               | has no id at /id
+        JSON       | false | " "                                             | has no id at /id
+        JSON       | false | {'id': ['a'], 'value': 7}                       | has no id at /id
+        JSON       | false | {'id': 'a\\n', 'value': 7}                      | control characters
+        JSON       | true  | {'id': 'a', 'value': 1e999}                     | has no number
+        JSON       | true  | {'id': 'a', 'value': 7, 'fault': 1}             | undeclared members fault
+        JSON       | true  | {'id': 'a', 'value': 7, 'taken_at': 'noon'}     | at /taken_at
+        JSON       | true  | {'id': 'a', 'value': 7, 'time': {}}             | at /time
+        CHIRPSTACK | false | {'devEUI': 'AgI=', 'fPort': 5}                  | check --format
+        CHIRPSTACK | false | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'object': {}}  | at /time
+        CHIRPSTACK | true  | {'deviceInfo': {'devEui': '01'}, 'fPort': 5, 'time': 1800000000} | give the device a codec
         """)
-    void aBadMessageNamesItsCause(MessageFormat format, String body, String cause) {
-        assertThat(read(format, "", "", body)).allMatch(Sample::isUnknown);
+    void aBadMessageNamesItsCause(MessageFormat format, boolean doubts, String body, String cause) {
+        assertThat(read(format, "", "", body)).map(Sample::isUnknown).isEqualTo(doubts ? List.of(true) : List.of());
         assertThat(problems).singleElement().asString().contains(cause);
     }
 

@@ -25,6 +25,9 @@ import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonPointer;
 
 /** Plays an MQTT 5 broker packet by packet, to do on demand what a real one does only now and then. */
@@ -118,6 +121,48 @@ class MqttBridgeTest {
         send(0x20, "\1\0\0");
 
         assertThat(await(Packets.SUBSCRIBE)).isEqualTo(request);
+    }
+
+    /** The header 0x33 is that of a retained copy at QoS 1, and 0x31 at QoS 0. */
+    @ParameterizedTest
+    @CsvSource({"1, 0x33, false", "0, 0x33, true", "1, 0x31, true", "1, 0x32, true"})
+    void aRetainedCopyLeavesNoDoubtIfTheSessionHasBroughtItsMessage(int sessionPresent, int header, boolean doubts)
+            throws Exception {
+        reconnect(1);
+        reconnect(sessionPresent);
+
+        send(header, "\0\1a" + ((header & 2) == 0 ? "" : "\0\6") + "\0" + "9");
+        send(0x30, "\0\1b\0" + DATED);
+
+        assertThat(pushed.take().isUnknown()).isEqualTo(doubts);
+    }
+
+    /** The live subscription dates its reading back by the age too, and a later doubt would outlast it. */
+    @Test
+    void theDoubtOfAMessageWithAnAgeIsAsOld() throws Exception {
+        send(0x30, "\0\1a\0" + "{\"value\": 7, \"age\": 30}");
+
+        assertThat(pushed.take()).isEqualTo(PushedReading.unknown("a", SetClock.START_MILLIS - 30_000));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The doubt is dated by its arrival: journal/checking-the-connectors-and-files.md",
+            withExceptions = AssertionError.class)
+    void aValueInABacklogEndsTheDoubtOfAnUndatedMessageBeforeIt() throws Exception {
+        send(0x30, "\0\1a\0" + "offline");
+        send(0x30, "\0\1a\0" + "{\"value\": 7, \"time\": 1799999940}");
+
+        PushedReading first = pushed.take();
+        assertThat(first.isUnknown() ? first.takenAtMillis() : 0).isLessThanOrEqualTo(SetClock.START_MILLIS - 60_000);
+    }
+
+    private void reconnect(int sessionPresent) throws IOException {
+        socket.close();
+        socket = listener.accept();
+        assertThat(await(Packets.CONNECT)).isNotEmpty();
+        send(0x20, (char) sessionPresent + "\0\0");
+        assertThat(await(Packets.SUBSCRIBE)).isNotEmpty();
     }
 
     private void greet() throws IOException {
