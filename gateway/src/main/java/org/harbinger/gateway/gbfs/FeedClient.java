@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -104,7 +105,8 @@ public final class FeedClient {
             throw new FeedException(url, "took over " + TIMEOUT_SECONDS + " s", Duration.ZERO);
         } catch (ExecutionException failure) {
             throw switch (Objects.requireNonNull(failure.getCause())) {
-                case SSLHandshakeException e ->
+                case SSLHandshakeException e
+                when e.getCause() instanceof CertificateException ->
                     new FeedException(
                             url,
                             "fails TLS; if its authority is a private one, name it with --source-trust. "
@@ -120,7 +122,8 @@ public final class FeedClient {
     }
 
     private Response exchange(URI url, List<Header> more) throws IOException {
-        HttpURLConnection http = (HttpURLConnection) url.toURL().openConnection();
+        HttpURLConnection http =
+                (HttpURLConnection) URI.create(url.toASCIIString()).toURL().openConnection();
         try {
             if (http instanceof HttpsURLConnection https) {
                 https.setSSLSocketFactory(secureSockets);
@@ -131,6 +134,9 @@ public final class FeedClient {
             http.setRequestProperty("User-Agent", Release.USER_AGENT);
             more.forEach(header -> http.setRequestProperty(header.name(), header.value()));
             int status = http.getResponseCode();
+            if (status < 0) {
+                throw new IOException("its answer is not HTTP");
+            }
             Map<String, List<String>> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
             http.getHeaderFields().forEach((name, values) -> fields.put(Objects.toString(name, ""), values));
             if (status != HttpURLConnection.HTTP_OK) {
@@ -152,7 +158,7 @@ public final class FeedClient {
             throw new FeedException(
                     url,
                     "answers with the HTTP status " + status,
-                    status == 429 || status >= 500 ? retryAfter(response) : null);
+                    status == 408 || status == 429 || status >= 500 ? retryAfter(response) : null);
         }
         byte[] body = response.body;
         if (body.length <= MOST_BYTES && response.header("Content-Encoding").equalsIgnoreCase("gzip")) {

@@ -137,7 +137,7 @@ public final class FeedFollower {
                 fetchedMillis,
                 uploader::refuse));
         hasWorked = true;
-        if (registrar != null && readings.asOfMillis() > 0) {
+        if (registrar != null && readings.absenceMillis() > 0) {
             doubtStationsThatLeftBeforeTheStart(registrar);
         }
         return statusTtl.minusNanos(clock.monotonicNanos() - fetchedNanos);
@@ -147,7 +147,7 @@ public final class FeedFollower {
         try {
             uploader.save(registrar.moreOwnStations(idPrefix).stream()
                     .filter(id -> !lastStations.contains(id) || !registered.contains(id))
-                    .map(id -> StationReadings.doubt(id, idPrefix + id, readings.asOfMillis()))
+                    .map(id -> StationReadings.doubt(id, idPrefix + id, readings.absenceMillis()))
                     .toList());
         } catch (CompletionException failure) {
             carryOnAfter(failure);

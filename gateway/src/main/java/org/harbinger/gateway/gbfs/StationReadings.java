@@ -68,7 +68,7 @@ final class StationReadings {
 
     private long misdatedMillis;
     private long lastUpdatedMillis;
-    private long lastAsOfMillis;
+    private long absenceMillis;
 
     /** The reports in the last copy that were later than its {@code last_updated}. */
     private Map<String, Long> reportsAfterUpdate = Map.of();
@@ -96,10 +96,10 @@ final class StationReadings {
         long latestMillis = Math.min(updatedMillis, nowMillis);
         // Of two copies with one time, the one that was fetched later wins.
         long asOfMillis = latestMillis + (nowMillis - latestMillis) / 1000;
-        lastAsOfMillis = asOfMillis;
         // A cache may serve an older copy after a newer one. Without last_updated, one that has lost its newest report
         // looks like that.
         boolean isDated = status.lastUpdatedMillis().isPresent();
+        absenceMillis = isDated ? asOfMillis : nowMillis;
         List<Uploader.Entry> entries = new ArrayList<>();
         lastSent.entrySet().removeIf(sent -> {
             String id = sent.getKey();
@@ -154,9 +154,9 @@ final class StationReadings {
                 .toList();
     }
 
-    /** Of the last usable copy, or 0. */
-    long asOfMillis() {
-        return lastAsOfMillis;
+    /** A time after the last line of any station that the last usable copy lacks, or 0 if there was no such copy. */
+    long absenceMillis() {
+        return absenceMillis;
     }
 
     static Uploader.Entry doubt(String id, String sensor, long asOfMillis) {

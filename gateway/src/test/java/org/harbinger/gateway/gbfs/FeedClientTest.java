@@ -7,9 +7,13 @@ import com.sun.net.httpserver.HttpServer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.harbinger.gateway.Authority;
 import org.harbinger.gateway.Header;
 import org.harbinger.gateway.TlsFiles;
@@ -64,6 +68,54 @@ class FeedClientTest {
         }
 
         assertThat(heard).containsExactly("feed_cache k", "other_cache null");
+    }
+
+    @Test
+    void lettersBeyondAsciiInALinkAreEncoded() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            FutureTask<String> request = answerOnce(server, "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}");
+
+            fetch("http://127.0.0.1:" + server.getLocalPort() + "/zürich/a%20b.json");
+
+            assertThat(request.get()).isEqualTo("GET /z%C3%BCrich/a%20b.json HTTP/1.1");
+        }
+    }
+
+    /** Any other failure puts every station in doubt. */
+    @ParameterizedTest
+    @CsvSource({
+        "https, '', true",
+        "http, upstream gone, true",
+        "http, HTTP/1.1 408 Request Timeout, true",
+        "http, HTTP/1.1 404 Not Found, false"
+    })
+    void aPublisherThatHasSaidNothingMayComeBack(String scheme, String statusLine, boolean mayPass) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var _ = answerOnce(server, statusLine.isEmpty() ? "" : statusLine + "\r\n\r\n");
+
+            assertThatThrownBy(() -> fetch(scheme + "://127.0.0.1:" + server.getLocalPort()))
+                    .isInstanceOfSatisfying(
+                            FeedException.class,
+                            failure -> assertThat(failure.mayPass()).isEqualTo(mayPass));
+        }
+    }
+
+    private static void fetch(String url) throws Exception {
+        new FeedClient(URI.create(url), List.of(), TlsFiles.NONE).fetch(URI.create(url));
+    }
+
+    /** Gives the request's first line. */
+    private static FutureTask<String> answerOnce(ServerSocket server, String reply) {
+        FutureTask<String> request = new FutureTask<>(() -> {
+            try (Socket client = server.accept()) {
+                client.getOutputStream().write(reply.getBytes(StandardCharsets.US_ASCII));
+                client.shutdownOutput();
+                return new String(client.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1)
+                        .split("\r\n", 2)[0];
+            }
+        });
+        Thread.startVirtualThread(request);
+        return request;
     }
 
     @Test

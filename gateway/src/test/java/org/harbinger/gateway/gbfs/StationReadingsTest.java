@@ -144,6 +144,13 @@ class StationReadingsTest {
     }
 
     @Test
+    void aStationThatLeftBeforeTheStartMayHaveHadTheNewestReport() throws FeedException {
+        read(0, open(2, 8, NOW - 60));
+
+        assertThat(readings.absenceMillis()).isEqualTo(1000 * NOW);
+    }
+
+    @Test
     void aStationThatHasLeftIsForgottenInTime() throws FeedException {
         read(NOW, open(1, 8, NOW));
         nowSeconds += 3_601;
