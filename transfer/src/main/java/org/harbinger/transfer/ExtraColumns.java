@@ -84,6 +84,10 @@ final class ExtraColumns {
         }
     }
 
+    static boolean isInExportedObject(String name) {
+        return !keyOf(name).equals(name);
+    }
+
     private static String keyOf(String name) {
         int start = name.startsWith("_") ? 1 : 0; // GBFS marks its extensions so.
         return name.startsWith(EXPORTED + ".", start) ? name.substring(start + EXPORTED.length() + 1) : name;

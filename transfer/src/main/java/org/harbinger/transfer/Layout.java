@@ -19,7 +19,7 @@ record Layout(
         List<ColumnName> names,
         Map<Column, List<Integer>> positions,
         List<Integer> others,
-        Map<Column, Integer> secondPlace,
+        Map<Column, List<Integer>> secondPlace,
         Map<Integer, Set<String>> filters) {
     static final Layout NONE = new Layout(List.of(), Map.of(), List.of(), Map.of(), Map.of());
 

@@ -112,7 +112,7 @@ final class WantedColumns {
                 positions.put(column, places);
             }
         }
-        Map<Column, Integer> secondPlace = keepOnePlace(positions, placed);
+        Map<Column, List<Integer>> secondPlace = keepOnePlace(positions, placed);
         Set<Integer> taken =
                 positions.values().stream().flatMap(List::stream).collect(Collectors.toCollection(HashSet::new));
         standard.values().forEach(prescribed -> prescribed.forEach(name -> taken.add(texts.indexOf(name))));
@@ -129,15 +129,15 @@ final class WantedColumns {
     }
 
     /** Removes the columns that could give the place and will not. Returns those to compare, unless the operator has chosen. */
-    private Map<Column, Integer> keepOnePlace(Map<Column, List<Integer>> positions, boolean placed) {
+    private Map<Column, List<Integer>> keepOnePlace(Map<Column, List<Integer>> positions, boolean placed) {
         boolean hasBoth = positions.containsKey(Column.LAT) && positions.containsKey(Column.LON);
-        Map<Column, Integer> second = new EnumMap<>(Column.class);
+        Map<Column, List<Integer>> second = new EnumMap<>(Column.class);
         if (isChosen(Column.POINT)) {
             positions.keySet().removeAll(List.of(Column.LAT, Column.LON));
         } else if (placed || hasBoth) {
             positions.forEach((column, places) -> {
-                if (PLACE.contains(column) && (column != Column.POINT) == (placed && hasBoth)) {
-                    second.put(column, places.getFirst());
+                if (PLACE.contains(column) && (column == Column.POINT || (placed && hasBoth))) {
+                    second.put(column, places);
                 }
             });
             positions.keySet().removeAll(placed ? PLACE : Set.of(Column.POINT));

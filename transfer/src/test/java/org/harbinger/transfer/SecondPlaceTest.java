@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.harbinger.api.Sensor;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +25,7 @@ class SecondPlaceTest {
             SWAPPED_POINT,
             feature("'lat':'-80.49','lng':'43.41'", "-80.49,43.41"),
             feature("'wkt':'POINT (-80.49 43.41)'", "43.41,-80.49"),
+            "id,lat,lon,location,the_geom\na,-80.49,43.41,King Street,POINT (-80.49 43.41)\n",
             "id,lat,lon,geom\na,-80.49,43.41,POINT (-80.49 43.41)\n",
             "{'id':'a','lat':-80.49,'lon':43.41,'location':{'type':'Point','coordinates':[-80.49,43.41]}}\n"
                     .replace('\'', '"'));
@@ -56,12 +60,30 @@ class SecondPlaceTest {
                 "'lat':0,'lon':0",
                 "'lat':4806500,'lon':541300",
                 "'lat':12",
+                "'lat':43.41,'Longitude (°W)':80.49",
+                "'lat':43.41,'lon':80.49,'lon_dir':'W'",
                 "'location':'King Street'"
             })
     void propertiesThatAreNearOrNoPlaceLeaveThePoint(String properties) throws IOException {
         desk.load(feature(properties, "-80.49,43.41"));
 
         assertPlacedRightly();
+    }
+
+    @Test
+    void aPointThatHasLostItsSignIsRefused() throws IOException {
+        assertThat(desk.load(feature("'lat':43.41,'lon':-80.49", "80.49,43.41")).summary())
+                .contains("over 1 km away");
+    }
+
+    /** A first import keeps the unused columns as attributes, and they stay when the sensor moves. */
+    @ParameterizedTest
+    @EnumSource
+    void anExportLoadsWhateverItsAttributesSay(Export.Format format) throws IOException {
+        desk.register(Sensor.of("a", "bike-dock", "g", 43.41, -80.49)
+                .withAttributes(Map.of("lat", "43.65", "lon", "-79.38", "geom", "POINT (-79.38 43.65)")));
+
+        assertThat(desk.load(desk.export(format)).summary()).contains("1 unchanged");
     }
 
     @Test
