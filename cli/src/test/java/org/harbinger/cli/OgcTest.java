@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** OGC API - Features on a real server, through GDAL and by plain HTTP. */
@@ -102,6 +103,16 @@ class OgcTest {
                 .hasSize(GAUGES);
         assertThat(idsFromGdal("-where", "forecast_for < '2020-01-01T00:00:00Z'"))
                 .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "GDAL compares it as text, in its own spelling", withExceptions = AssertionError.class)
+    void gdalFindsTheForecastsFromBeforeALaterTimeOfTheSameYear() throws Exception {
+        Instant soon = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
+        String laterThatYear = soon.toString().substring(0, 4) + "-12-31T23:59:59Z";
+
+        assertThat(idsFromGdalAt("/ogc?at=" + soon, "-where", "forecast_for <= '" + laterThatYear + "'"))
+                .hasSize(GAUGES);
     }
 
     @Test

@@ -315,9 +315,12 @@ class DeviceRadioTest {
                 "X-Cache: MISS, HIT-STALE",
                 "X-Cache: TCP_REFRESH_FAIL_OLD",
                 "Cache-Status: edge; hit")) {
-            Reply reply = readHttpBytes(answerWith(header), false);
-            assertThat(reply.ageMillis().orElse(0)).as(header).isGreaterThan(3_600_000);
-            assertThat(reply.result()).as(header).isEqualTo(Result.RESULT_STALE_READING);
+            for (ReplyFormat declared : List.of(ReplyFormat.UNDECLARED, ReplyFormat.ON_REQUEST)) {
+                format = declared;
+                Reply reply = readHttpBytes(answerWith(header), false);
+                assertThat(reply.ageMillis().orElse(0)).as(header).isGreaterThan(3_600_000);
+                assertThat(reply.result()).as(header).isEqualTo(Result.RESULT_STALE_READING);
+            }
         }
         assertThat(readHttpBytes(answerWith("Warning: 110 - \"Stale\"\r\nAge: 60"), false))
                 .isEqualTo(stored(60_000));

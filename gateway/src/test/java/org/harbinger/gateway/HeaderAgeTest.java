@@ -31,6 +31,7 @@ class HeaderAgeTest {
                 "X-Cache: no-miss",
                 "X-Cache: cp3030 miss",
                 "X-Cache-Info: caching",
+                "X-Cache-Info: not cacheable; response specified no-store",
                 "X-Cache-Key: /bikes",
                 "Cache-Status: edge; fwd=miss; collapsed",
                 "Cache-Status: edge; fwd=stale; fwd-status=304",
