@@ -18,20 +18,17 @@ import time
 VERDICTS = {0: "holds", 1: "BROKEN", 2: "SET-UP FAILED"}
 HERE = pathlib.Path(__file__).resolve().parent
 OLD_RELEASES = {
-    "failed_finalize_takes_effect": "a22198db",
+    "failed_finalize_takes_effect": "3c08a826",
     "armed_devices_through_upgrade": "3c08a826",
     "old_export_drops_device": "a22198db",
     "move_under_old_release_keeps_samples": "aa481e6",
     "restore_wipes_readings_after_upgrade": "aa481e6",
     "old_backup_drops_push_after_out_of_service": "6146ec24",
-    "bridge_redates_held_uplink_in_upgrade": "6146ec24",
-    "gbfs_correction_lost_after_finalize": "6146ec24",
     "correction_lost_after_old_backup": "6146ec24",
     "recovery_after_missed_finalize_splits_cluster": "6146ec24",
     "going_back_forgets_recovery": "6146ec24",
     "replaced_token_takes_upgraded_cluster": "6146ec24",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",
-    "closed_dock_matches_after_restore_before_finalize": "6146ec24",
     "upgrade_leaves_replicas_apart": "47b4fe5",
 }
 

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Devices that 0.4.0 (OLD_HARBINGER) armed keep within 30 contacts an hour under this release, and no `seq` falls.
 
-Steps: three servers of 0.4.0 arm two CoAP docks, and an app wants them read all the time. The servers roll forward,
-back and forward again, one at a time. The upgrade is finalized, one dock is moved, and the cluster is restored into a
-new one. The docks report as often as their arms allow, with all five tries, and ignore every rejection. That is the
-worst that a gateway before 0.4.0 lets happen.
+Steps: three servers of 0.4.0 arm a CoAP dock, and roll forward one at a time. An app then wants the dock read all the
+time. They roll back, arm two more docks, and roll forward again. The upgrade is finalized, one dock is moved, and the
+cluster is restored into a new one. The docks report as often as their arms allow, with all five tries, and ignore every
+rejection. That is the worst that a gateway before 0.4.0 lets happen. No app asks while the servers roll forward, since
+0.4.0 cancels the arm of a dock that is read so often.
 
 It has never failed. It takes about ten minutes.
 """
@@ -51,10 +52,10 @@ def note_seqs():
             seqs[id] = seq
 
 
-def busy(seconds):
+def busy(seconds, asks=True):
     end = now() + seconds
     while now() < end:
-        field.search()
+        asks and field.search()
         note_seqs()
         fields.skip(40)
 
@@ -65,7 +66,7 @@ def roll(release):
         field.kill(n)
         field.start(n)
         field.heal()
-        busy(300)
+        busy(120, asks=release == OLD)
     print(f"Rolled at {now():.0f}: {seqs}")
 
 
@@ -76,7 +77,7 @@ def run(*words):
 
 use(OLD)
 with Field(3) as field:
-    docks = [field.device(id) for id in ("stays", "moves")]
+    docks = [field.device(id) for id in ("first", "stays", "moves")]
     field.list_devices({dock.id: dock.coap for dock in docks})
     address = f"127.0.0.1:{GATEWAY_PORT}"
     field._spawn("g", "gateway", "g", "--devices", "g.csv", "--address", address)
@@ -85,19 +86,22 @@ with Field(3) as field:
     for dock in docks:
         dock.arms = Lasting()
         dock.loses_out = lambda dock=dock: any(held.get("tries", 4) < 4 for held in dock.arms.values() if "mid" in held)
-        field.register(dock.id, reports=True)
-    for dock in docks:
-        arm(field, dock)
     threading.Thread(target=keep_crossing, args=[docks], daemon=True).start()
 
+    field.register("first", reports=True)
+    arm(field, docks[0])
     roll(NEW)
-    busy(1500)
+    docks[0].arms or give_up("0.4.0 cancelled the arm during the roll")
+    busy(4000)
     roll(OLD)
     busy(1500)
-    for dock in docks:
+    for dock in docks[1:]:
+        field.register(dock.id, reports=True)
+    for dock in docks[1:]:
         arm(field, dock)
     roll(NEW)
-    all(dock.arms for dock in docks) or give_up("0.4.0 cancelled an arm during the last roll")
+    all(dock.arms for dock in docks[1:]) or give_up("0.4.0 cancelled an arm during the last roll")
+    busy(600)
     run("upgrade", "finalize")
     finalized = now()
     busy(1500)
@@ -113,7 +117,7 @@ with Field(3) as field:
         late = [what for at, what in dock.contacts if at > finalized]
         worst = max(worst, len(worst_hour(dock.contacts)))
         print(dock.id, field.must("GET", "/v1/sensors/" + dock.id)["liabilities"], show(dock.contacts))
-        if late.count("report") < 4 or late.count("read") < 20:
+        if (late.count("report") < 4 and dock.id != "first") or late.count("read") < 20:
             give_up("the dock was hardly read, or hardly reported")
     print("The worst hour has", worst, "contacts. Numbers that fell:", fallen)
     raise SystemExit(worst > 30 or bool(fallen))

@@ -36,7 +36,7 @@ with Old(1, "300m") as rig:
         rig.must("PUT", "/v1/sensors/d", {**HERE, "lat": 51.55})
     rig.kill(1)
     rigs.HARBINGER = NEW
-    rig.start(1)
+    rig.start(1, "--all-stopped")
     rig.heal()
     run(rig, "upgrade", "finalize")
     rig.must("PUT", "/v1/sensors/d", {**HERE, "lat": 51.55})

@@ -76,7 +76,7 @@ with build, rigs.Rig(3, heap="400m") as rig:
         sys.exit(2)
     rigs.HARBINGER = NEW
     for n in rig.servers:
-        rig.start(n)
+        rig.start(n, "--all-stopped")
     rig.heal()
     if rig.command("upgrade", "finalize")[0]:
         sys.exit(2)

@@ -32,7 +32,7 @@ with OldCluster(1) as rig:
     if "--no-upgrade" not in sys.argv:
         rig.kill(1)
         use_build(NEW)
-        rig.start(1)
+        rig.start(1, "--all-stopped")
         until(rig.rows, "the upgraded server")
         rig.run("upgrade", "finalize")
     time.sleep(30)

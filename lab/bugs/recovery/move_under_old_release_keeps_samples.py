@@ -41,7 +41,7 @@ with OldCluster(1) as rig:
         leave(rig)
     rig.kill(1)
     use_build(NEW)
-    rig.start(1)
+    rig.start(1, "--all-stopped")
     until(rig.rows, "the upgraded server")
     rig.run("upgrade", "finalize")
     if CONTROL:

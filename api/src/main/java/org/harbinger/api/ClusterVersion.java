@@ -8,13 +8,7 @@ package org.harbinger.api;
  * docs/internals/versions.md says how.
  */
 public enum ClusterVersion {
-    /** What a cluster uses once all its servers have been stopped and upgraded from 0.2.0 or before. */
-    BASE(7, "Harbinger 0.3"),
-
-    /** Also push keys, gateways with no address, and sensors that are never contacted. */
-    PUSHED_READINGS(8, "pushed readings"),
-
-    /** Also the formats and rules that 0.4.0 corrects. */
+    /** What a finalized 0.4.0 uses. An older cluster starts with it once all its servers have been stopped and upgraded. */
     SAFER_RULES(9, "the corrected rules of Harbinger 0.4"),
 
     /** Also every format and rule that 0.5.0 adds or changes. */

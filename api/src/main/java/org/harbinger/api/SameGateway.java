@@ -27,11 +27,6 @@ public record SameGateway(SensorDraft draft) implements SensorWrite {
     }
 
     @Override
-    public boolean forbidsContact() {
-        return draft.forbidsContact();
-    }
-
-    @Override
     public Sensor over(@Nullable Sensor registered) {
         if (registered != null && !registered.gateway().equals(gateway())) {
             throw new Refusal(Refusal.Code.CONFLICT, PARAMETER, "id belongs to a sensor of another gateway");

@@ -142,11 +142,6 @@ public record Sensor(
     }
 
     @Override
-    public boolean forbidsContact() {
-        return readsPerHour == 0;
-    }
-
-    @Override
     public Sensor over(@Nullable Sensor registered) {
         return this;
     }

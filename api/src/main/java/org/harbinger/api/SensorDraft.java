@@ -126,11 +126,6 @@ public record SensorDraft(
     }
 
     @Override
-    public boolean forbidsContact() {
-        return readsPerHour != null && readsPerHour == 0;
-    }
-
-    @Override
     public Sensor over(@Nullable Sensor registered) {
         if (registered != null && Boolean.TRUE.equals(sameSensor) && !couldBe(registered)) {
             throw new Refusal(

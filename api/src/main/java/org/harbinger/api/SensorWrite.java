@@ -14,9 +14,6 @@ public sealed interface SensorWrite permits Sensor, SensorDraft, SameGateway {
     @Nullable
     String device();
 
-    /** Whether it sets a budget of no contacts at all. */
-    boolean forbidsContact();
-
     /** The sensor that results from writing this over {@code registered}, which is null for a new id. */
     Sensor over(@Nullable Sensor registered);
 }

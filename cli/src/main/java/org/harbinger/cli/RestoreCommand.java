@@ -139,9 +139,8 @@ final class RestoreCommand implements Runnable {
         // Until an upgrade is finalized, some servers may refuse the newer fields.
         int version =
                 steps.run(() -> operator.status().join().path("cluster_version").asInt());
-        boolean saferRules = version >= ClusterVersion.SAFER_RULES.number();
         boolean caps = !catalog.isOwn() && version >= ClusterVersion.RELEASE_0_5.number();
-        if (!catalog.isOwn() && saferRules) {
+        if (!catalog.isOwn()) {
             highest.put("highest_version", survey.highestVersion());
             highest.put("takes_over", oldClusterStopped);
         }
@@ -154,11 +153,11 @@ final class RestoreCommand implements Runnable {
         }
         survey.arrivals.announce(new RemoteRegistry(operator));
         Set<String> inAnotherUnit = steps.run(() -> kindsInAnotherUnit(operator, survey.head));
-        long added = restoreSensors(operator, file, catalog.isOwn() && saferRules, batch -> {
-            BackupFile.Lines bounded = saferRules ? survey.bounded(batch) : batch;
+        long added = restoreSensors(operator, file, catalog.isOwn(), batch -> {
+            BackupFile.Lines bounded = survey.bounded(batch);
             return (caps ? survey.arms.capped(bounded) : bounded).withoutValuesOf(inAnotherUnit);
         });
-        if (!catalog.isOwn() && saferRules) {
+        if (!catalog.isOwn()) {
             leapVersions(operator, steps);
         }
         Map<String, Object> end =

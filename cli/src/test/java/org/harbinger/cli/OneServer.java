@@ -50,7 +50,10 @@ final class OneServer implements AutoCloseable {
         }
         token = knownToken == null ? ClusterFolder.token(folder) : knownToken;
         host = RealHost.start(1, Credentials.load(folder, Role.SERVER), folder.resolve("data"));
-        IndexNode node = IndexNode.start(host, new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()));
+        IndexNode node = IndexNode.start(
+                host,
+                new NodeConfig("s1", Ports.freeAddress(), "", "", Map.of()),
+                usual -> usual.withAllStopped(knownToken != null));
         api = new ApiServer(host, node, StandInToken.load(folder), Origins.NONE);
         url = "http://127.0.0.1:" + api.listen(HostPort.parse("127.0.0.1:0"), null);
         client = HarbingerClient.to(url).build();

@@ -13,6 +13,8 @@ import org.harbinger.api.VersionRange;
  * @param segmentBytes the size at which the shared log starts a new file
  * @param copyBytesPerSecond the limit on the snapshots that this server fetches
  * @param versions what it speaks. Only a test gives other than this build's.
+ * @param allStopped the operator's word that no server of an older release runs, so that a folder of a version which it does not speak
+ *     may go on with the oldest that it does
  */
 public record ClusterConfig(
         String clusterId,
@@ -21,14 +23,21 @@ public record ClusterConfig(
         int tailBytes,
         int segmentBytes,
         long copyBytesPerSecond,
-        VersionRange versions) {
+        VersionRange versions,
+        boolean allStopped) {
     public ClusterConfig(
             String clusterId, String server, String address, int tailBytes, int segmentBytes, long copyBytesPerSecond) {
-        this(clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, ClusterVersion.SPOKEN);
+        this(clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, ClusterVersion.SPOKEN, false);
     }
 
     public ClusterConfig speaking(VersionRange other) {
-        return new ClusterConfig(clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, other);
+        return new ClusterConfig(
+                clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, other, allStopped);
+    }
+
+    public ClusterConfig withAllStopped(boolean stopped) {
+        return new ClusterConfig(
+                clusterId, server, address, tailBytes, segmentBytes, copyBytesPerSecond, versions, stopped);
     }
 
     /** The default sizes. */

@@ -39,6 +39,7 @@ public final class Site {
         public final String name;
         public String address = machine.name() + ":1";
         public VersionRange speaks = ClusterVersion.SPOKEN;
+        public boolean allStopped;
         public Host host;
         public IndexNode node;
 
@@ -49,7 +50,10 @@ public final class Site {
         public Box start(Map<String, String> seeds) {
             machine.crash();
             host = machine.boot();
-            node = IndexNode.start(host, new NodeConfig(name, address, "", "", seeds), usual -> usual.speaking(speaks));
+            node = IndexNode.start(
+                    host,
+                    new NodeConfig(name, address, "", "", seeds),
+                    usual -> usual.speaking(speaks).withAllStopped(allStopped));
             return this;
         }
 

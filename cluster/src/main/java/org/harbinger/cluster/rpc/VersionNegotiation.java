@@ -25,7 +25,7 @@ final class VersionNegotiation implements Versions {
     VersionNegotiation(ServerIdentity identity, VersionRange spoken) {
         this.identity = identity;
         this.spoken = spoken;
-        this.wanted = identity.savedVersion();
+        this.wanted = identity.usableVersion();
     }
 
     Frame.Builder sign(Frame.Builder frame) {

@@ -113,12 +113,28 @@ public final class ServerIdentity {
         if (stored != null && found.damaged()) {
             identity.change();
         }
+        identity.leaveUnspokenVersion();
         return identity;
     }
 
     private static void requireSpoken(int version, ClusterConfig config) throws IOException {
-        if (version != Versions.UNKNOWN && !config.versions().contains(version)) {
-            throw new IOException(describeMismatch("its data folder has", version, config.versions()));
+        VersionRange spoken = config.versions();
+        if (version > spoken.newest()) {
+            throw new IOException(describeMismatch("its data folder has", version, spoken));
+        }
+        if (version != Versions.UNKNOWN && version < spoken.oldest() && !config.allStopped()) {
+            throw new IOException(
+                    describeMismatch("its data folder has", version, spoken)
+                            + " Or take a backup, stop every server, and start each with --all-stopped. There is no way back from that.");
+        }
+    }
+
+    /** Nothing else is written to the folder until the new version has been saved. */
+    private synchronized void leaveUnspokenVersion() {
+        int oldest = config.versions().oldest();
+        if (version != Versions.UNKNOWN && version < oldest) {
+            unsavedVersion = oldest;
+            var _ = raiseVersion(oldest);
         }
     }
 
@@ -128,6 +144,7 @@ public final class ServerIdentity {
             requireSpoken(logged, config);
             version = logged;
             savedVersion = logged;
+            leaveUnspokenVersion();
         }
     }
 

@@ -39,7 +39,6 @@ public final class MqttBridge implements AutoCloseable {
     private final Thread saver;
 
     public MqttBridge(MessageReader reader, Uploader uploader, Clock clock) {
-        uploader.expectNoCorrections();
         this.reader = reader;
         this.uploader = uploader;
         this.clock = clock;

@@ -35,7 +35,7 @@ public final class Uploader {
     /** A reading, and what to call its origin if it is refused, as in "The message on docks/7". */
     public record Entry(PushedReading reading, String origin) {}
 
-    private final UnfinalizedCluster cluster;
+    private final Destination cluster;
     private final ProblemLog problems;
     private final Clock clock;
     private final BatchSize batchReadings = new BatchSize(LEAST_BATCH_READINGS, BATCH_READINGS);
@@ -49,14 +49,9 @@ public final class Uploader {
     }
 
     public Uploader(Destination cluster, Clock clock, Consumer<String> warnings) {
-        this.cluster = new UnfinalizedCluster(cluster);
+        this.cluster = new EarlyStatements(cluster);
         this.clock = clock;
         this.problems = new ProblemLog(clock, warnings);
-    }
-
-    /** For a source whose lines are each a measurement of their own, so that none corrects an earlier one. */
-    public void expectNoCorrections() {
-        cluster.keepDatesToTheSecond();
     }
 
     /** Waits until the cluster answers, so that a wrong key shows at the start. Throws as {@link #save} does. */

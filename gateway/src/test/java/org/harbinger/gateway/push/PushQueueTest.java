@@ -170,30 +170,6 @@ class PushQueueTest {
                 .containsExactly(609_600L, 610_000L);
     }
 
-    @Test
-    void aClusterThatRefusesAsOfGetsItsCorrectionsAsTheLastReleaseSentThem() throws InterruptedException {
-        List<Long> dates = new ArrayList<>();
-        Uploader uploader = new Uploader(
-                readings -> {
-                    if (readings.getFirst().asOfMillis() != 0) {
-                        return CompletableFuture.completedFuture(new BulkReport(
-                                0, 0, 0, List.of(new BulkReport.RefusedLine(1, "s", "as_of", "is not a field here"))));
-                    }
-                    dates.add(readings.getFirst().takenAtMillis());
-                    return CompletableFuture.completedFuture(new BulkReport(1, 0, 0, List.of()));
-                },
-                clock,
-                events::add);
-
-        for (int value : List.of(12, 0, 0)) {
-            uploader.save(List.of(
-                    new Uploader.Entry(PushedReading.of("s", value, 1000).asOf(2000L + dates.size()), "Station s")));
-        }
-
-        assertThat(dates).containsExactly(1000L, 1001L, 1001L);
-        assertThat(events).isEmpty();
-    }
-
     private PushQueue queueTo(Uploader.Destination cluster) {
         return new PushQueue(new Uploader(cluster, clock, events::add));
     }

@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.cluster.Versions;
@@ -92,15 +91,10 @@ record GatewayWriter(
                                 Refusal.Code.UNAVAILABLE,
                                 "a gateway was changed while it was being resumed; try again");
                     }
-                    if (!write.gateways().stream().allMatch(Gateway::relays)) {
-                        versions.require(ClusterVersion.PUSHED_READINGS);
-                    }
                     saved.set(write.gateways());
                     // One that is as it was counts too, since this may repeat a write that a shard never heard of.
                     anyExisted.set(write.gateways().stream().anyMatch(one -> seen.gateway(one.id()) != null));
-                    return mostGateways > 0 && versions.has(ClusterVersion.SAFER_RULES)
-                            ? write.editUpTo(mostGateways, seen)
-                            : write.edit(seen);
+                    return mostGateways > 0 ? write.editUpTo(mostGateways, seen) : write.edit(seen);
                 }))
                 .thenCompose(written -> anyExisted.get() ? notices.bindToMetadata(written, deadline) : Futures.done())
                 .thenApply(_ -> saved.get());

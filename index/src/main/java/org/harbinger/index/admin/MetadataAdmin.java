@@ -9,7 +9,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.harbinger.api.ClusterGeneration;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Expected;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
@@ -170,8 +169,7 @@ public final class MetadataAdmin implements Admin {
     @Override
     public CompletableFuture<ApiKey> changeKey(
             String name, boolean forbidsPushes, Function<Optional<ApiKey>, ApiKey> change) {
-        return metadata.serve(
-                deadline -> keyWriter(name, deadline).change(forbidsPushes, change.andThen(this::allowed)));
+        return metadata.serve(deadline -> keyWriter(name, deadline).change(forbidsPushes, change));
     }
 
     @Override
@@ -204,13 +202,6 @@ public final class MetadataAdmin implements Admin {
                                     + " repeat this to be sure: "
                                     + Futures.cause(failure).getMessage());
                 });
-    }
-
-    private ApiKey allowed(ApiKey key) {
-        if (key.mayPush()) {
-            rpc.versions().require(ClusterVersion.PUSHED_READINGS);
-        }
-        return key;
     }
 
     @Override

@@ -127,9 +127,7 @@ record Restores(
     private ClusterEntry.Builder raised(
             ClusterEntry.Builder cluster, long floorBefore, long highestSeq, long highestVersion, boolean takesOver) {
         long nowMillis = directory.civilMillis();
-        if (versions.has(ClusterVersion.SAFER_RULES)) {
-            Recoveries.leapPastVersion(cluster, highestVersion, takesOver, nowMillis);
-        }
+        Recoveries.leapPastVersion(cluster, highestVersion, takesOver, nowMillis);
         if (cluster.getSeqFloor() > floorBefore && highestSeq == 0) {
             return cluster;
         }

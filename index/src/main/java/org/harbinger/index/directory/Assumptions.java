@@ -13,7 +13,6 @@ import static org.harbinger.index.directory.DefaultedField.REPORTS;
 import java.util.Map;
 import java.util.function.Function;
 import org.harbinger.api.Attributes;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
@@ -36,8 +35,7 @@ record Assumptions(Versions versions, ServerClock clock) {
 
     /** The row as it is to be saved with a write that may register its id, and that gives these {@link DefaultedField}s. */
     Found registering(Found found, int givenFields) {
-        boolean isNew =
-                !found.row().hasHome() && !found.row().hasTombstone() && versions.has(ClusterVersion.SAFER_RULES);
+        boolean isNew = !found.row().hasHome() && !found.row().hasTombstone();
         return isNew
                 ? with(
                         found,

@@ -211,11 +211,9 @@ public record BackedUp(
     /**
      * Its model as an upload, which carries only its order besides. So it has no readings if anything here speaks against them,
      * unless that order keeps it closed.
-     *
-     * @param orderCounts false until an upgrade from 0.3.0 is finalized, since shards then ignore the order
      */
-    ByteString modelAlone(Kind kind, boolean orderCounts) {
-        boolean staysClosed = orderCounts && answeredOutOfService && order.hasNewest() && order.hasOutOfServiceAt();
+    ByteString modelAlone(Kind kind) {
+        boolean staysClosed = answeredOutOfService && order.hasNewest() && order.hasOutOfServiceAt();
         return !staysClosed && (misses > 0 || answeredOutOfService || modelOutdated)
                 ? ByteString.copyFrom(Habits.alone(kind, model.toByteArray()))
                 : model;
@@ -224,7 +222,7 @@ public record BackedUp(
     /** The order that goes with {@link #modelAlone}. An older backup has none, and its sensor's readings would pass for a mere history. */
     SavedOrder orderOfModel(Kind kind) {
         Habits.LastValue end = reading != null && order.equals(SavedOrders.NONE) && !model.isEmpty()
-                ? Habits.lastValue(kind, modelAlone(kind, false).toByteArray())
+                ? Habits.lastValue(kind, modelAlone(kind).toByteArray())
                 : null;
         return end == null ? order : SavedOrders.endingIn(end);
     }

@@ -5,7 +5,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -93,12 +92,12 @@ public final class Directory implements Registry {
         this.handover = new Handover(partitions, shards, metadata, clock, versions);
         this.resolver = new Resolver(partitions, shards, handover, metadata);
         this.metadataWriter = new MetadataWriter(metadata, new Tickets(host.clock(), rpc, replicas, metadata));
-        this.recount = new ShareRecount(host, versions, metadata, partitions, resolver);
+        this.recount = new ShareRecount(host, metadata, partitions, resolver);
         this.sensors = new SensorWriter(
                 partitions,
                 resolver,
                 handover,
-                new ShareClaims(partitions, recount, versions),
+                new ShareClaims(partitions, recount),
                 new Assumptions(versions, clock),
                 metadataWriter,
                 host.background());
@@ -169,10 +168,7 @@ public final class Directory implements Registry {
     @Override
     public CompletableFuture<BulkResult> push(List<PushedReading> readings, String gateway) {
         return metadata.serve(deadline -> deadline.retry(() -> CompletableFuture.completedFuture(sureMillis()))
-                .thenCompose(_ -> {
-                    versions.require(ClusterVersion.PUSHED_READINGS);
-                    return pushes.push(readings, gateway, clock.middleMillis(), deadline);
-                }));
+                .thenCompose(_ -> pushes.push(readings, gateway, clock.middleMillis(), deadline)));
     }
 
     @Override
@@ -337,7 +333,7 @@ public final class Directory implements Registry {
                                                     .filter(row -> row.modelFits(now.sensor()) && !row.hasOrderOf(now)))
                                             .map(row -> new ModelUpload(
                                                     row.sensor().id(),
-                                                    row.modelAlone(kindOf(row, topology), shards.takeAsOf()),
+                                                    row.modelAlone(kindOf(row, topology)),
                                                     row.orderOfModel(kindOf(row, topology))))
                                             .toList(),
                                     deadline))
@@ -531,9 +527,6 @@ public final class Directory implements Registry {
     }
 
     private void check(SensorWrite sensor, Topology topology) {
-        if (sensor.forbidsContact() || !Objects.toString(sensor.device(), "").isEmpty()) {
-            versions.require(ClusterVersion.PUSHED_READINGS);
-        }
         topology.requireKind(sensor.kind());
         if (!sensor.gateway().isEmpty() && topology.gateway(sensor.gateway()) == null) {
             throw Refusal.invalid("gateway", sensor.gateway() + " is not known; add the gateway first");

@@ -142,9 +142,6 @@ final class PushWriter {
         if (reading.isUnknown() && !shards.takeUnusable()) {
             return Verdict.refused(Refusal.invalid("unknown", "cannot be used until the upgrade is finalized"));
         }
-        if (reading.asOfMillis() != 0 && !shards.takeAsOf()) {
-            return Verdict.refused(Refusal.invalid("as_of", "cannot be used until the upgrade is finalized"));
-        }
         if (reading.takenAtMillis() > nowMillis + EvidenceAge.SKEW_MILLIS) {
             return Verdict.refused(Refusal.invalid("taken_at", PushedReading.IS_AHEAD));
         }

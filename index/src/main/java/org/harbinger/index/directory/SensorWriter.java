@@ -576,9 +576,6 @@ final class SensorWriter {
             if (historyLost && hasArms) {
                 intent.getSensorBuilder().setOwed(UnseenArms.OWED);
             }
-            if (historyLost && !assumptions.versions().has(ClusterVersion.SAFER_RULES)) {
-                UnseenArms.abandonAtOnce(intent.getSensorBuilder());
-            }
             return Plan.of(found, intent.build(), HeapRoom.LASTING);
         }
         long untilMillis = saved.elsewhereUntilMillis(

@@ -242,9 +242,4 @@ public final class ShardCalls {
     boolean takeUnusable() {
         return rpc.versions().has(ClusterVersion.RELEASE_0_5);
     }
-
-    /** Whether shards apply a push's {@code as_of}. */
-    boolean takeAsOf() {
-        return rpc.versions().has(ClusterVersion.SAFER_RULES);
-    }
 }

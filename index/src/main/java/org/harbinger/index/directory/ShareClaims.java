@@ -9,10 +9,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
-import org.harbinger.cluster.Versions;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
@@ -39,13 +37,11 @@ final class ShareClaims {
      * @param next empty for a removal
      */
     record Write(Found before, Registration next, long version) {
-        Stream<Share> claims(boolean notesJoins) {
+        Stream<Share> claims() {
             Sensor old = old();
             boolean same = oldDevice().equals(next.getDevice())
                     && (old == null || old.readsPerHour() == next.getReadsPerHour());
-            return same || next.getDevice().isEmpty()
-                    ? Stream.empty()
-                    : Stream.of(claim(notesJoins && bringsItsHour()));
+            return same || next.getDevice().isEmpty() ? Stream.empty() : Stream.of(claim(bringsItsHour()));
         }
 
         /** The old device gets a claim for nothing, which only tells its sweeper to look. */
@@ -115,10 +111,8 @@ final class ShareClaims {
 
     private final DirectoryCalls directory;
     private final ShareRecount recount;
-    private final Versions versions;
 
-    ShareClaims(DirectoryCalls directory, ShareRecount recount, Versions versions) {
-        this.versions = versions;
+    ShareClaims(DirectoryCalls directory, ShareRecount recount) {
         this.directory = directory;
         this.recount = recount;
     }
@@ -150,14 +144,13 @@ final class ShareClaims {
 
     private CompletableFuture<Grants> claimNewShares(
             List<Write> writes, @Nullable DryShares dryRun, RetryDeadline deadline) {
-        boolean notesJoins = versions.has(ClusterVersion.SAFER_RULES);
         Map<String, Refusal> refusals = new HashMap<>();
         List<Share> claims = new ArrayList<>();
         writes.forEach(write -> {
             if (write.bringsAnArm()) {
                 refusals.put(write.id(), stillArmed(write.id()));
             } else {
-                write.claims(notesJoins).forEach(claims::add);
+                write.claims().forEach(claims::add);
             }
         });
         // Those that join claim first as well, so that every other row meets them, whatever its place.

@@ -5,9 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Sensor;
-import org.harbinger.cluster.Versions;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.directory.Resolver.Found;
@@ -37,15 +35,13 @@ final class ShareRecount {
     private static final Logger LOG = LoggerFactory.getLogger(ShareRecount.class);
 
     private final Host host;
-    private final Versions versions;
     private final MetadataCache metadata;
     private final DirectoryCalls directory;
     private final Resolver resolver;
     private CompletableFuture<?> running = Futures.done();
 
-    ShareRecount(Host host, Versions versions, MetadataCache metadata, DirectoryCalls directory, Resolver resolver) {
+    ShareRecount(Host host, MetadataCache metadata, DirectoryCalls directory, Resolver resolver) {
         this.host = host;
-        this.versions = versions;
         this.metadata = metadata;
         this.directory = directory;
         this.resolver = resolver;
@@ -54,7 +50,7 @@ final class ShareRecount {
     /** Empties the tables of the partitions that the recovery in {@code held} has forced. Call it before that ends. */
     CompletableFuture<?> forgetForced(Topology held) {
         List<Share> standIns = held.directoryGroups().stream()
-                .filter(group -> mayHaveDevices() && Recoveries.isForced(group.getId(), held))
+                .filter(group -> Recoveries.isForced(group.getId(), held))
                 .map(group -> ShareTable.standIn(
                         group.getDirectoryPartition(), held.directoryGroups().size()))
                 .toList();
@@ -65,7 +61,7 @@ final class ShareRecount {
     private CompletableFuture<Topology> holdReads(Topology held) {
         boolean forcedAShard =
                 held.groups().stream().anyMatch(group -> group.hasShard() && Recoveries.isForced(group.getId(), held));
-        return forcedAShard && versions.has(ClusterVersion.SAFER_RULES) && uncountedSeqFloor(held) == 0
+        return forcedAShard && uncountedSeqFloor(held) == 0
                 ? setUncountedSeqFloor(held.epoch(), held.cluster().getSeqFloor())
                 : CompletableFuture.completedFuture(held);
     }
@@ -84,8 +80,7 @@ final class ShareRecount {
 
     /** Gives every partition a stand-in, since another cluster may have let other sensors use any share in the past hour. */
     CompletableFuture<?> doubtPastHour(RetryDeadline deadline) {
-        int partitions =
-                mayHaveDevices() ? metadata.topology().directoryGroups().size() : 0;
+        int partitions = metadata.topology().directoryGroups().size();
         List<Share> standIns = IntStream.range(0, partitions)
                 .mapToObj(partition -> ShareTable.standIn(partition, partitions))
                 .toList();
@@ -98,7 +93,7 @@ final class ShareRecount {
      */
     synchronized void start() {
         Topology topology = metadata.topology();
-        if (running.isDone() && !topology.isRecovering() && mayHaveDevices()) {
+        if (running.isDone() && !topology.isRecovering()) {
             running = Futures.inTurn(topology.directoryGroups(), group -> recount(group.getDirectoryPartition(), 0))
                     .thenCompose(_ -> uncountedSeqFloor(topology) == 0
                             ? CompletableFuture.completedFuture(topology)
@@ -110,10 +105,6 @@ final class ShareRecount {
                                     .build(),
                             newDeadline()));
         }
-    }
-
-    private boolean mayHaveDevices() {
-        return versions.has(ClusterVersion.PUSHED_READINGS);
     }
 
     private CompletableFuture<Void> recount(int partition, int fromRow) {

@@ -107,7 +107,7 @@ public final class Rescue {
                 IndexNode.start(
                         copy,
                         new NodeConfig(name, Objects.requireNonNull(addresses.get(name)), "", "", addresses),
-                        storage)));
+                        usual -> storage.apply(usual).withAllStopped(true))));
         return rescue.run();
     }
 

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.cluster.Group;
 import org.harbinger.cluster.Replicas;
 import org.harbinger.cluster.Rpc;
@@ -50,9 +49,6 @@ final class PinRenewals {
     }
 
     void renew(String kind, List<Pin> pins, Topology metadata, Loop loop) {
-        if (!rpc.versions().has(ClusterVersion.SAFER_RULES)) {
-            return;
-        }
         for (Pin pin : pins) {
             for (ShardRange range :
                     Coordinator.rangesOf(kind, pin.getFromCell(), pin.getFromCell() + pin.getCells(), metadata)) {

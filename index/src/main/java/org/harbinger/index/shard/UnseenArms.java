@@ -7,9 +7,7 @@ import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Carried;
-import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
-import org.harbinger.protocol.Radio;
 
 /**
  * Allows for one arm that any gateway may have sent in a history which this cluster lacks: the entries that a forced recovery lost,
@@ -29,14 +27,6 @@ public final class UnseenArms {
             IntStream.range(0, state.table.slots())
                     .filter(state.table::isLive)
                     .forEach(slot -> assumeOnce(state, slot));
-        }
-    }
-
-    /** For a restore under the older rules, which ignore {@link #OWED}. A count of abandoned arms is all that they heed. */
-    public static void abandonAtOnce(Registration.Builder restored) {
-        Reporting.Builder reporting = restored.getCarriedBuilder().getReportingBuilder();
-        if (restored.getReports() && reporting.getOrigin().getEndpoint() != Radio.ENDPOINT_WITHOUT_ARMS) {
-            reporting.setAbandonedArms(reporting.getAbandonedArms() + 1);
         }
     }
 

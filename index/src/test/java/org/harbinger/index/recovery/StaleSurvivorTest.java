@@ -17,13 +17,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StaleSurvivorTest {
     private static final int BEFORE = ClusterVersion.SAFER_RULES.number() - 1;
 
+    /** It stands in for 0.4.0, which could run beside 0.3.0, and whose folders may show that. */
+    private static final VersionRange NEXT = new VersionRange(BEFORE, ClusterVersion.SPOKEN.newest());
+
     @ParameterizedTest(name = "it missed finalizing: {0}; the new servers reboot: {1}")
     @CsvSource({"true,false", "true,true", "false,false", "false,true"})
     void shouldCostTheNewServersNothing(boolean missedFinalizing, boolean reboot) {
         Site site = new Site(1, 3, missedFinalizing ? new VersionRange(BEFORE, BEFORE) : ClusterVersion.SPOKEN);
         List<Box> first = List.copyOf(site.boxes);
         for (Box box : first) {
-            box.speaks = ClusterVersion.SPOKEN;
+            box.speaks = NEXT;
             box.start(Site.seedsOf(first));
             site.runSeconds(10);
         }
@@ -31,6 +34,7 @@ class StaleSurvivorTest {
         stale.machine.losePower();
         site.runSeconds(40);
         List<Box> added = Stream.of("s3", "s4", "s5").map(site::add).toList();
+        added.forEach(box -> box.speaks = NEXT);
         added.forEach(box -> box.start(Site.seedsOf(first)));
         site.runSeconds(60);
         Box real = added.getFirst();

@@ -9,17 +9,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.Test;
 
 class RulesVersionTest {
-    @ParameterizedTest
-    @CsvSource({"8, 0", "9, 9"})
-    void shouldChangeAQuietShardsRulesOnceTheUpgradeIsFinalized(int version, int rules) throws IOException {
-        TestCluster cluster = TestCluster.upgradedFrom(version, 1, 3);
+    @Test
+    void shouldChangeAQuietShardsRulesOnceTheUpgradeIsFinalized() throws IOException {
+        TestCluster cluster = TestCluster.upgradedFrom(9, 1, 3);
         cluster.register(3);
         cluster.runSeconds(5);
-        assertThat(storedRules(cluster)).containsExactly(rules, rules, rules);
+        assertThat(storedRules(cluster)).containsExactly(9, 9, 9);
 
         cluster.await(cluster.node().upgrade().finalizeUpgrade());
         cluster.runSeconds(3);

@@ -24,6 +24,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MissedFinalizingTest {
     private static final int BEFORE = ClusterVersion.SAFER_RULES.number() - 1;
 
+    /** It stands in for 0.4.0, which could run beside 0.3.0, and whose folders may show that. */
+    private static final VersionRange NEXT = new VersionRange(BEFORE, ClusterVersion.SPOKEN.newest());
+
     private final Site site = new Site(1, 3, new VersionRange(BEFORE, BEFORE));
     private final List<Box> others = List.copyOf(site.boxes.subList(0, 2));
     private final Box away = site.boxes.getLast();
@@ -31,7 +34,7 @@ class MissedFinalizingTest {
     @BeforeEach
     void upgradeAndLoseOneServer() {
         for (Box box : site.boxes) {
-            box.speaks = ClusterVersion.SPOKEN;
+            box.speaks = NEXT;
             start(box);
         }
         away.machine.losePower();
@@ -195,7 +198,7 @@ class MissedFinalizingTest {
         others.forEach(box -> box.machine.pause());
         away.speaks = new VersionRange(BEFORE, BEFORE);
         recover();
-        away.speaks = ClusterVersion.SPOKEN;
+        away.speaks = NEXT;
         start(away);
 
         others.forEach(this::start);
@@ -246,6 +249,7 @@ class MissedFinalizingTest {
     }
 
     private void start(Box box) {
+        box.speaks = box.speaks.equals(ClusterVersion.SPOKEN) ? NEXT : box.speaks;
         box.start(Site.seedsOf(site.boxes));
         site.runSeconds(10);
     }

@@ -6,18 +6,16 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
-import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
+import org.harbinger.api.VersionRange;
 import org.harbinger.index.Founding;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.Site;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.sim.SimDisk;
@@ -71,32 +69,37 @@ class ReleasedClusterTest {
     }
 
     @Test
-    void shouldTakeNothingOfPushesUntilTheUpgradeIsFinalized() throws IOException {
-        assumeFalse(List.of("6146ec24", "3c08a826").contains(release), "There are pushes from 0.3.0 on");
+    void shouldLeaveTheFolderOfASkippedReleaseAloneWithoutTheOperatorsWord() throws IOException {
+        assumeFalse(release.equals("3c08a826"), "0.4.0 is the last release");
         List<Site.Box> boxes = unpack();
-        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
-        site.runSeconds(20);
-        IndexNode node = boxes.getFirst().node;
-        Sensor silent = new Sensor("d1", "bike-dock", "north", 51.5, -0.1, "", 0, 0, false);
-        List<Supplier<CompletableFuture<?>>> requests = List.of(
-                () -> node.registry().push(List.of(PushedReading.of("d2", 3, site.sim.nowMillis())), ""),
-                () -> node.registry().change("d1", _ -> silent),
-                () -> node.registry().put(silent),
-                () -> node.admin().putGateways(List.of(Gateway.pushOnly("lora"))),
-                () -> node.admin().putKey(new ApiKey("feed", "hash of one", 0, "north")));
+        Site.Box first = boxes.getFirst();
+        first.allStopped = false;
 
-        for (Supplier<CompletableFuture<?>> request : requests) {
-            assertThatThrownBy(() -> site.await(request.get())).hasMessageContaining("harbinger upgrade finalize");
+        for (int starts = 0; starts < 2; starts++) {
+            assertThatThrownBy(() -> first.start(Site.seedsOf(boxes)))
+                    .hasMessageContainingAll("too new", "one release at a time", "--all-stopped");
+            site.runSeconds(2);
         }
 
-        site.await(boxes.getLast().node.upgrade().finalizeUpgrade());
-        requests.forEach(request -> site.await(request.get()));
-        assertThat(site.await(node.registry().get("d2")).reading().value()).isEqualTo(3);
+        first.allStopped = true;
+        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        boxes.forEach(box -> box.machine.losePower());
+        boxes.forEach(box -> box.allStopped = false);
+        boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
+        site.runSeconds(20);
+        assertWhole(boxes);
+        assertThat(boxes).allMatch(box -> box.node.versions().inUse() == ClusterVersion.SPOKEN.oldest());
+        site.await(first.node.registry().push(List.of(PushedReading.of("d2", 3, site.sim.nowMillis())), ""));
+        assertThat(site.await(first.node.registry().get("d2")).reading().value())
+                .isEqualTo(3);
     }
 
     @Test
     void shouldPresumeAMoveOnlyUpToTheFinalizationAndOnlyIfMovesWentUnrecorded() throws IOException {
         List<Site.Box> boxes = unpack();
+        // They stand in for 0.4.0, which went on with a folder's own version until the upgrade was finalized.
+        boxes.forEach(box -> box.speaks = new VersionRange(7, 9));
         boxes.forEach(box -> box.start(Site.seedsOf(boxes)));
         site.runSeconds(20);
         IndexNode node = boxes.getFirst().node;

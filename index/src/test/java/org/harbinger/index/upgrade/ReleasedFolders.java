@@ -24,6 +24,7 @@ final class ReleasedFolders {
         try (FileSystem zip = FileSystems.newFileSystem(Path.of("src/test/resources/released", release + ".zip"))) {
             for (int n = 1; n <= 3; n++) {
                 Site.Box box = site.add("s" + n);
+                box.allStopped = true;
                 box.address = "127.0.0.1:" + (port + 10 + n);
                 Disk disk = box.machine.boot().disk();
                 try (Stream<Path> files = Files.list(zip.getPath(box.name))) {

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.harbinger.api.Attributes;
-import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Names;
 import org.harbinger.api.Purpose;
@@ -58,6 +57,8 @@ public final class SensorRoutes {
             @Nullable String app,
             Contact.Result result,
             @Nullable Double value) {}
+
+    private static final int FIRST_VERSION_WITH_DEVICES = 8;
 
     private record PastHour(List<ContactView> contacts, boolean complete, boolean armed) {}
 
@@ -156,7 +157,7 @@ public final class SensorRoutes {
                 .map(sensor -> stateOf(sensor, models))
                 .toList();
         if (sensors.stream().anyMatch(one -> !one.sensor().device().isEmpty())) {
-            CommandVersion.requireIfNamed(request, ClusterVersion.PUSHED_READINGS.number());
+            CommandVersion.requireIfNamed(request, FIRST_VERSION_WITH_DEVICES);
         }
         return new SensorState.Page(sensors, page.next(), wasWhole && isWhole());
     }
