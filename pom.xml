@@ -14,6 +14,7 @@
   </licenses>
 
   <modules>
+    <module>lab/known-bugs</module>
     <module>api</module>
     <module>wire</module>
     <module>runtime</module>
@@ -160,12 +161,6 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.junit-pioneer</groupId>
-      <artifactId>junit-pioneer</artifactId>
-      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.ports.Ports;
 import org.harbinger.wire.Json;
 import org.junit.jupiter.api.AfterAll;
@@ -25,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** OGC API - Features on a real server, through GDAL and by plain HTTP. */
@@ -106,7 +106,7 @@ class OgcTest {
     }
 
     @Test
-    @ExpectedToFail(value = "GDAL compares it as text, in its own spelling", withExceptions = AssertionError.class)
+    @KnownBug(value = "GDAL compares it as text, in its own spelling", failsWith = "Expected size: 2500 but was: 0")
     void gdalFindsTheForecastsFromBeforeALaterTimeOfTheSameYear() throws Exception {
         Instant soon = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
         String laterThatYear = soon.toString().substring(0, 4) + "-12-31T23:59:59Z";

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server dies for good, and another is disturbed before the group has dropped the first. At first a leads. */
 @Tag("fast")
@@ -60,7 +60,9 @@ class DeadThenRestartTest {
     }
 
     @Test
-    @ExpectedToFail("three replicas cannot tell this from a run in which only a has a write: journal/restart-gate.md")
+    @KnownBug(
+            value = "three replicas cannot tell this from a run in which only a has a write: journal/restart-gate.md",
+            failsWith = "no answer from a, which may hold the latest writes")
     void aCrashJustAfterADeathNeedsNoOperator() {
         cluster.machine("a").losePower();
         cluster.crash("b");
@@ -70,7 +72,9 @@ class DeadThenRestartTest {
     }
 
     @Test
-    @ExpectedToFail("two voters need each other, and the dropped server has no vote until they take it back")
+    @KnownBug(
+            value = "two voters need each other, and the dropped server has no vote until they take it back",
+            failsWith = "voters=.a, b., .*no answer from a,")
     void aDeathWhileAPausedServerIsDroppedNeedsNoOperator() {
         cluster.machine("c").pause();
         cluster.simulation.runFor(Duration.ofSeconds(7));

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group of four takes ten writes a second while its voter d is drained. Each fsync of b takes up to 8 s. */
 @Tag("fast")
@@ -35,9 +35,9 @@ class OutrunVoterTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "the three that stay must all know of the change: journal/bugs/outrun-voter.md",
-            withExceptions = AssertionError.class)
+            failsWith = "lagging=.b., .*Incomplete.> to be completed")
     void theDrainEndsIfTheSlowVoterCannotTakeTheWritesAtAll() {
         assertDrainsBesideWritesOf(150_000);
     }

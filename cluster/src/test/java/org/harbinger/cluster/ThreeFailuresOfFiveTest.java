@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of five voters die for good, and then a third loses power and restarts with a good disk. */
 @Tag("fast")
@@ -30,9 +30,9 @@ class ThreeFailuresOfFiveTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "the restarted disk may be an old copy that lacks a write: journal/bugs/three-failures-of-five.md",
-            withExceptions = AssertionError.class)
+            failsWith = "no answer from a, b, which may hold the latest writes")
     void noOperatorIsNeededJustAfterTheDeaths() {
         assertOutlivesARestartAfter(Duration.ofMillis(1_500));
     }

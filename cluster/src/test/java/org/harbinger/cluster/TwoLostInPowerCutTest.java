@@ -1,10 +1,10 @@
 package org.harbinger.cluster;
 
 import java.util.List;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All five voters lose power, and not all of them return. */
 @Tag("fast")
@@ -26,9 +26,9 @@ class TwoLostInPowerCutTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "one of them may be an old copy that lacks a write: journal/seeds-that-need-the-operator.md",
-            withExceptions = AssertionError.class)
+            failsWith = "no answer from d, e, which may hold the latest writes")
     void threeElectALeader() {
         assertElects("a", "b", "c");
     }

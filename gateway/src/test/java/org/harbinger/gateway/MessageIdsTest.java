@@ -9,10 +9,10 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Clock;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class MessageIdsTest implements Clock {
@@ -72,9 +72,9 @@ class MessageIdsTest implements Clock {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "a gateway stores nothing of the ids that it has used",
-            withExceptions = AssertionError.class)
+            failsWith = "actual: [0-9]+ not to be equal to")
     void noIdRecursAfterARestartWithAClockThatWasSetBack() throws IOException {
         int before = boot().take(PROXY, true);
 

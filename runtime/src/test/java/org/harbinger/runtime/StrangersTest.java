@@ -2,10 +2,10 @@ package org.harbinger.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every place is taken, each by another host. A null means that the newcomer is closed. */
 @Tag("fast")
@@ -38,9 +38,11 @@ class StrangersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "nothing tells it from a stranger before its handshake: journal/bugs/strangers-fill-the-cluster-port.md")
+    @KnownBug(
+            value =
+                    "nothing tells it from a stranger before its handshake: journal/bugs/strangers-fill-the-cluster-port.md",
+            failsWith = "the stranger that gives way")
     void aNewServerGetsAPlace() {
-        assertThat(displacedBy("s3")).isNotNull();
+        assertThat(displacedBy("s3")).as("the stranger that gives way").isNotNull();
     }
 }

@@ -8,8 +8,8 @@ import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cold stores that warm and cool steadily in turn, each in its own time, and are often read again within a minute. */
 class OnsetTest {
@@ -48,9 +48,9 @@ class OnsetTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "soon after a faintly noisy reading, unsure chances of a crossing can be 0.09 too high",
-            withExceptions = AssertionError.class)
+            failsWith = "to be close to: .* by less than 0.06")
     void itAlsoComesTrueIfTheNoiseIsFaint() {
         noiseDegrees = 0.1;
         seed = 2;

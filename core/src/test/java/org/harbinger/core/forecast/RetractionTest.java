@@ -11,11 +11,11 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A feed gives wrong values for many sensors, and then corrects them. */
 @Tag("fast")
@@ -79,8 +79,10 @@ class RetractionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "one slope can stand for both moves, and the keenest followers of the flood pass for those of the glitch")
+    @KnownBug(
+            value =
+                    "one slope can stand for both moves, and the keenest followers of the flood pass for those of the glitch",
+            failsWith = "to be greater than: 0.[7-9]")
     void aTrueFloodOutlastsAGlitchOnTopOfIt() {
         Town town = calmTown(Kind.RIVER_GAUGE);
         town.weather = (_, calm) -> calm + 30;

@@ -13,12 +13,12 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Range;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Unless a test says otherwise, a storm covers the western six tenths of the town. */
 class StormTest {
@@ -69,16 +69,16 @@ class StormTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "a few dozen readings of two states leave a storm's size in doubt",
-            withExceptions = AssertionError.class)
+            failsWith = "close to: 0.0 by less than 0.05")
     void soItIsOverBaysInEveryTown() {
         IntStream.rangeClosed(2, 20)
                 .forEach(seed -> assertFoundAndEnded(CASES.get(0).getPayload(), seed));
     }
 
     @Test
-    @ExpectedToFail(value = "some storms take too many sentinel reads", withExceptions = AssertionError.class)
+    @KnownBug(value = "some storms take too many sentinel reads", failsWith = "to be less than: 800")
     void soItIsForAirInEveryTown() {
         IntStream.rangeClosed(2, 20)
                 .forEach(seed -> assertFoundAndEnded(CASES.get(2).getPayload(), seed));

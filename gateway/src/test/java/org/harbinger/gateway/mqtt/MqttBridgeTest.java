@@ -21,13 +21,13 @@ import org.harbinger.gateway.ReplyFormat;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.push.Uploader;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.wire.BulkReport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.core.JsonPointer;
 
 /** Plays an MQTT 5 broker packet by packet, to do on demand what a real one does only now and then. */
@@ -146,9 +146,9 @@ class MqttBridgeTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "The doubt is dated by its arrival: journal/checking-the-connectors-and-files.md",
-            withExceptions = AssertionError.class)
+            failsWith = "to be less than or equal to")
     void aValueInABacklogEndsTheDoubtOfAnUndatedMessageBeforeIt() throws Exception {
         send(0x30, "\0\1a\0" + "offline");
         send(0x30, "\0\1a\0" + "{\"value\": 7, \"time\": 1799999940}");

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard whose sensors all wait for their budgets has nothing to commit. Its leaders come and go meanwhile. */
 @Tag("fast")
@@ -45,9 +45,9 @@ class IdleShardTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "Only wall clocks saw it pass: journal/bugs/ledgers-stand-still.md",
-            withExceptions = AssertionError.class)
+            failsWith = "two more reads are earned.* but was: 3")
     void shouldCountTheTimeOfAPowerCut() {
         assertThatAnOutageEarnsReads((three, server) -> three.machine(server).losePower(), TestCluster::start);
     }

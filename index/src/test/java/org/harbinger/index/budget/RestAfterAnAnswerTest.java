@@ -9,12 +9,12 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.shard.ShardMachine;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An app verifies a sensor all the time. Whatever follows an answer, the next read waits five seconds, and little longer. */
 class RestAfterAnAnswerTest {
@@ -77,9 +77,9 @@ class RestAfterAnAnswerTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "The new half knows of no rests: journal/bugs/new-leader-reads-again.md",
-            withExceptions = AssertionError.class)
+            failsWith = "greater than or equal to: 5S")
     void throughASplit() {
         assertThat(leastRestAfterSlowAnswers(true)).isGreaterThanOrEqualTo(Duration.ofSeconds(5));
     }

@@ -11,10 +11,10 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.SeedsMissing;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster grew from one server to three. The founder returns on a copy of its disk from when it was alone. */
 class FoundersOldDiskTest {
@@ -152,10 +152,10 @@ class FoundersOldDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value =
                     "with its whole machine put back, and while nobody calls it, the founder is just a cluster of one that restarts",
-            withExceptions = AssertionError.class)
+            failsWith = "could not find the following element.s.: ..late")
     void shouldGiveNoneWithItsWholeMachinePutBack() {
         stopTheOthersAndLeaveOnlyTheCommandLine();
 

@@ -10,12 +10,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.harbinger.index.Founding;
 import org.harbinger.index.Site;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WipedDuringCreationTest {
     private final Site site = new Site(new Simulation(1));
@@ -87,10 +87,10 @@ class WipedDuringCreationTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value =
                     "these servers keep no marks, as with read-only credentials: journal/bugs/power-cut-needs-operator.md",
-            withExceptions = AssertionError.class)
+            failsWith = "servers that have caught up")
     void shouldEndWithOneClusterEvenIfAllCrashOnceItExists() {
         for (int instant = 23; instant >= 0; instant--) {
             Site fresh = new Site(new Simulation(1));
@@ -128,7 +128,7 @@ class WipedDuringCreationTest {
         var _ = wiped.node.createNewCluster(Founding.withDefaults("hash"));
         site.runSeconds(40);
 
-        assertThat(site.boxes).allMatch(box -> box.node.isCaughtUp());
+        assertThat(site.boxes).as("servers that have caught up").allMatch(box -> box.node.isCaughtUp());
         assertThat(wiped.status().problems()).isEmpty();
     }
 }

@@ -10,12 +10,12 @@ import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.NetworkConditions;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a power cut, the metadata's own voters decide whether the cluster can go on. Beside a dead one, that takes the operator's word. */
 class ControlSeatsTest {
@@ -38,7 +38,9 @@ class ControlSeatsTest {
     }
 
     @Test
-    @ExpectedToFail("the same disks and messages follow a recovery from the server that seems dead")
+    @KnownBug(
+            value = "the same disks and messages follow a recovery from the server that seems dead",
+            failsWith = "the map cannot be read to confirm the membership")
     void shouldGoOnByItselfAfterAPowerCutBesideADeadSeat() {
         create(5);
         cluster.machine(seats().getFirst()).losePower();

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A power cut costs one disk of three, on a server that has no mark beside its credentials, as when those are read-only. */
 class PowerCutWithoutMarksTest {
@@ -33,9 +33,9 @@ class PowerCutWithoutMarksTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "a recovery may have gone on from the lost disk: journal/bugs/power-cut-needs-operator.md",
-            withExceptions = AssertionError.class)
+            failsWith = "this element did: GroupStatus.id=1, holds=map, leader=,")
     void shouldGoOnByItself() {
         assertAllLed();
     }

@@ -14,9 +14,9 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever grows a server is refused before it fills the heap, however quickly it comes. */
 class HeapGuardTest {
@@ -82,7 +82,9 @@ class HeapGuardTest {
     }
 
     @Test
-    @ExpectedToFail("fences and tombstones stay for ever: journal/bugs/removed-sensors-heap.md")
+    @KnownBug(
+            value = "fences and tombstones stay for ever: journal/bugs/removed-sensors-heap.md",
+            failsWith = "no more sensors fit in the heap")
     void shouldTakeNewSensorsHoweverManyHaveComeAndGone() {
         for (int batch = 0; batch < 1_000; batch++) {
             String outcome = cluster.await(comeAndGo(batch).handle((_, failure) -> String.valueOf(failure)));

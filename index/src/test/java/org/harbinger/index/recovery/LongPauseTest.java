@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A seat that ran all along rules a recovery out, even if it has had no leader. */
 class LongPauseTest {
@@ -31,7 +31,9 @@ class LongPauseTest {
     }
 
     @Test
-    @ExpectedToFail("the two cannot tell that no recovery went on from the third")
+    @KnownBug(
+            value = "the two cannot tell that no recovery went on from the third",
+            failsWith = "a complete answer after the pause")
     void shouldGoOnWhenBothOthersWerePaused() {
         cluster.register(20);
         cluster.settle();
@@ -43,6 +45,8 @@ class LongPauseTest {
         paused.forEach(server -> cluster.machine(server).resume());
         cluster.runSeconds(30);
 
-        assertThat(cluster.completeIds("s0")).isPresent();
+        assertThat(cluster.completeIds("s0"))
+                .as("a complete answer after the pause")
+                .isPresent();
     }
 }

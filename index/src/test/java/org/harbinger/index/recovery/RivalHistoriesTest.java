@@ -10,13 +10,13 @@ import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RequestArrival.Terms;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Machine;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Servers that have no right to the cluster try to go on, while its real servers are paused or stopped. */
 class RivalHistoriesTest {
@@ -129,9 +129,9 @@ class RivalHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "a gateway cannot tell a void recovery from a valid one",
-            withExceptions = AssertionError.class)
+            failsWith = "L to be greater than or equal to")
     void shouldHaveAGenerationThatGatewaysTakeOnceARivalIsGone() {
         cluster.settle();
         cluster.machine("s2").losePower();
@@ -147,9 +147,9 @@ class RivalHistoriesTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "nothing that it can hear shows the recovery to be void",
-            withExceptions = AssertionError.class)
+            failsWith = "not to be equal to: .rival")
     void shouldKeepAnEmptyServerFromARivalThatIsItsOnlyRunningSeed() {
         cluster.settle();
         cluster.machine("s2").losePower();

@@ -10,11 +10,11 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a majority of the seats shuts the rest out. One from a minority makes a new cluster, which reads no sensor at first. */
 class SuccessionTest {
@@ -120,7 +120,9 @@ class SuccessionTest {
     }
 
     @Test
-    @ExpectedToFail("they have the same disks and messages as a majority that has lost one server")
+    @KnownBug(
+            value = "they have the same disks and messages as a majority that has lost one server",
+            failsWith = "a complete answer with the removed sensor")
     void shouldGiveNoOutdatedAnswerFromLostServersThatKeptRunningWhileCutOff() {
         cluster.settle();
         List<String> lost = cluster.running().subList(0, 4);

@@ -16,11 +16,11 @@ import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.Registered;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a few sensors have shown of a storm is kept by their shard, and no backup has that. */
 class RestoreInAStormTest {
@@ -76,7 +76,9 @@ class RestoreInAStormTest {
     }
 
     @Test
-    @ExpectedToFail("a backup is the same whether or not a storm follows it, and no restored sensor may be read yet")
+    @KnownBug(
+            value = "a backup is the same whether or not a storm follows it, and no restored sensor may be read yet",
+            failsWith = "^expected: 0 but was: [1-9]")
     void aStormJustAfterTheBackupLeavesNoMatchRejected() {
         readAThirdAt(20);
         heir.reply = Radio.Reply.fresh(150);

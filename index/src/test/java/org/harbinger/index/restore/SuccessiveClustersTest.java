@@ -9,11 +9,11 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backup is restored into a second cluster, and then into a third that knows nothing of the second. */
 class SuccessiveClustersTest {
@@ -92,9 +92,9 @@ class SuccessiveClustersTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "it has the inputs that the second had: journal/bugs/numbers-rest-on-clock.md",
-            withExceptions = AssertionError.class)
+            failsWith = "[0-9]{16}L to be greater than: [0-9]{16}L")
     void numbersRiseInAThirdClusterWhoseClockIsBehindTheSeconds() {
         Backup backup = backUp();
         TestCluster second = new TestCluster(new Simulation(7, first.sim.nowMillis() + 3_600_000), 3);

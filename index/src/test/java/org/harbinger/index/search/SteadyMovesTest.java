@@ -11,9 +11,9 @@ import org.harbinger.api.Mode;
 import org.harbinger.api.Query;
 import org.harbinger.api.Range;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.NetworkConditions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sensors change shards all the time, so many of a search's looks have a move between two of their parts. */
 class SteadyMovesTest {
@@ -43,9 +43,9 @@ class SteadyMovesTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "Every look is in doubt: journal/bugs/count-incomplete-beside-moves.md",
-            withExceptions = AssertionError.class)
+            failsWith = "^.count [0-9]+. Expecting value to be true")
     void soDoTheyWhenEveryLookIsSlow() {
         cluster.register(300);
         cluster.runSeconds(30);

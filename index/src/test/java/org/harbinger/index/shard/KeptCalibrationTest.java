@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import org.harbinger.api.Range;
 import org.harbinger.core.search.ForecastTime;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica's searches have taught it a calibration, which no log entry holds. */
 class KeptCalibrationTest {
@@ -29,7 +29,9 @@ class KeptCalibrationTest {
     }
 
     @Test
-    @ExpectedToFail("a log has the readings, but not the searches that they tested")
+    @KnownBug(
+            value = "a log has the readings, but not the searches that they tested",
+            failsWith = "^expected: 0.[0-9]+f but was: 0.[0-9]+f")
     void soDoesAReplicaThatHasOnlyTheLog() {
         OneDock restarted = new OneDock();
         readOften(dock, true);

@@ -9,6 +9,7 @@ import org.harbinger.api.PushedReading;
 import org.harbinger.api.Rows;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Tag;
@@ -16,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No server that answers has the true time, so only a gateway's clocks can show the error. Reads find 7. */
 @Tag("fast")
@@ -50,9 +50,9 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "with every clock of the cluster behind alike, it sees what a later push shows under true ones",
-            withExceptions = AssertionError.class)
+            failsWith = "expected: 7.0 but was: 0.0")
     void shouldLetNoEarlierPushReplaceAReadIfTheGatewayIsAsFarBehind() {
         start(1, -1_900);
         rebootGateway("north", -1_900);
@@ -317,7 +317,7 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "true servers see the same beside one wrong gateway", withExceptions = AssertionError.class)
+    @KnownBug(value = "true servers see the same beside one wrong gateway", failsWith = "expected: 7.0 but was: 0.0")
     void shouldLetNoEarlierPushReplaceAReadIfOnlyOneGatewayShowsTheError() {
         cluster = new TestCluster(1, 1);
         cluster.gateway("south").crash();
@@ -415,7 +415,7 @@ class GatewayAsWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the servers see what a shorter power cut shows", withExceptions = AssertionError.class)
+    @KnownBug(value = "the servers see what a shorter power cut shows", failsWith = "has an age by the guess")
     void shouldGiveNoAgeByAGuessThatIsBehindWhileNoGatewayAnswers() {
         startWithAReadAndAPush(3);
         cluster.running().forEach(server -> cluster.machine(server).losePower());
@@ -423,7 +423,7 @@ class GatewayAsWitnessTest {
 
         guessTime(60);
 
-        assertThat(hasAge(DOCK)).isFalse();
+        assertThat(hasAge(DOCK)).as("has an age by the guess").isFalse();
     }
 
     /** The servers return from a power cut with three times, so none has a majority, and go by the latest. */

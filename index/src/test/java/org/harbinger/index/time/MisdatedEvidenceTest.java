@@ -16,11 +16,11 @@ import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.metadata.BackupMark;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.protocol.Radio.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lone server's clock goes wrong, most often ten minutes ahead, around the only read of a dock. */
 class MisdatedEvidenceTest {
@@ -199,9 +199,9 @@ class MisdatedEvidenceTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "after a reboot, a lone server cannot tell a clock that was set back from a shorter stop",
-            withExceptions = AssertionError.class)
+            failsWith = "to match 'none, or 120'")
     void shouldNotLetAnAgeShrinkWhenTheClockIsSetBackDuringAReboot() {
         readOnce();
         cluster.machine("s0").losePower();

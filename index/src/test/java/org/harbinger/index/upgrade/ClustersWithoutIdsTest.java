@@ -7,9 +7,9 @@ import java.util.List;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two clusters from before there were ids have one set of credentials, and the same names. A server gets the other cluster's folder. */
 class ClustersWithoutIdsTest {
@@ -27,9 +27,9 @@ class ClustersWithoutIdsTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "nothing in such a folder names its cluster: journal/bugs/clusters-without-ids.md",
-            withExceptions = AssertionError.class)
+            failsWith = "this element did: .*Replica@")
     void shouldKeepOutAFolderOfTheOtherThatWasNeverUpgraded() throws IOException {
         assertKeptOut(ReleasedFolders.unpack(site, "47b4fe5", PORT).getLast());
     }

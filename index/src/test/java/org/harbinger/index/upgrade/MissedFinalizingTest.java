@@ -14,11 +14,11 @@ import org.harbinger.cluster.Group;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery from a server that was away when the cluster began to name its history. */
 class MissedFinalizingTest {
@@ -189,10 +189,10 @@ class MissedFinalizingTest {
     }
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value =
                     "0.3.0 keeps no record of what its recovery rested on: journal/bugs/recovery-after-missed-finalize.md",
-            withExceptions = AssertionError.class)
+            failsWith = "^.s0. Expecting value to be true")
     void shouldWriteThemOffAfterARecoveryByTheEarlierRelease() {
         finalizeUpgrade();
         others.forEach(box -> box.machine.pause());

@@ -8,14 +8,16 @@ import java.util.stream.IntStream;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.TestCluster;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayLimitTest {
     @Test
-    @ExpectedToFail("the metadata keeps a tombstone for each: journal/bugs/removed-sensors-heap.md")
+    @KnownBug(
+            value = "the metadata keeps a tombstone for each: journal/bugs/removed-sensors-heap.md",
+            failsWith = "this element did: version: [0-9]+ deleted: true gateway")
     void deletedGatewaysLeaveTheMetadata() {
         TestCluster cluster = new TestCluster(1, 1);
         cluster.await(cluster.admin().putGateways(List.of(new Gateway("passing", "", 0, false))));

@@ -27,12 +27,12 @@ import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.ModelUpload;
 import org.harbinger.index.metadata.ApiKey;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.Machine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that carry tickets, and that reach a server in any order. */
 class TicketsTest {
@@ -109,7 +109,9 @@ class TicketsTest {
     }
 
     @Test
-    @ExpectedToFail("without a ticket, a held removal has the same bytes and arrival as a new one")
+    @KnownBug(
+            value = "without a ticket, a held removal has the same bytes and arrival as a new one",
+            failsWith = "^expected: .*Sensor.id=dock.* but was")
     void shouldNotLetAHeldWriteWithoutATicketUndoALaterOne() {
         Write held = node -> node.registry().delete("dock");
         cluster.await(cluster.registry().put(DOCK));

@@ -3,11 +3,11 @@ package org.harbinger.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.harbinger.index.metadata.ApiKey;
+import org.harbinger.knownbugs.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("fast")
 class HandlerSlotsTest {
@@ -30,11 +30,15 @@ class HandlerSlotsTest {
     }
 
     @Test
-    @ExpectedToFail("a scraper shows no key, so it is one of the strangers: journal/bugs/pages-crowd-out-keys.md")
+    @KnownBug(
+            value = "a scraper shows no key, so it is one of the strangers: journal/bugs/pages-crowd-out-keys.md",
+            failsWith = "room for a scraper")
     void strangersLeaveRoomForMetrics() {
         var _ = takeAll(HttpFront.STRANGER, Route.Access.ANYONE);
 
-        assertThat(slots.tryTake(HttpFront.STRANGER, Route.Access.ANYONE)).isTrue();
+        assertThat(slots.tryTake(HttpFront.STRANGER, Route.Access.ANYONE))
+                .as("room for a scraper")
+                .isTrue();
     }
 
     private int takeAll(String caller, Route.Access access) {

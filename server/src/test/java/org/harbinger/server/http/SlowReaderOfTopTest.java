@@ -13,6 +13,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.Attributes;
 import org.harbinger.api.Label;
 import org.harbinger.api.Rows;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.Clock;
 import org.harbinger.server.routes.SearchRoute;
 import org.harbinger.wire.Json;
@@ -21,7 +22,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** A {@code top} whose first 2,000 rows are verified, for up to 5 s, goes through a model of a socket. Time passes only as that is full. */
@@ -52,13 +52,17 @@ class SlowReaderOfTopTest implements Clock {
     }
 
     @Test
-    @ExpectedToFail("a label that has been written cannot be taken back: journal/bugs/steady-reader-is-reset.md")
+    @KnownBug(
+            value = "a label that has been written cannot be taken back: journal/bugs/steady-reader-is-reset.md",
+            failsWith = "not to start with: .reset")
     void aReaderThatSlowsDownInTheLastPieceHasItsAnswer() {
         assertThat(read(5_000, "", 100_000_000, 300_000)).doesNotStartWith("reset");
     }
 
     @Test
-    @ExpectedToFail("binary rows cannot be padded: journal/bugs/steady-reader-is-reset.md")
+    @KnownBug(
+            value = "binary rows cannot be padded: journal/bugs/steady-reader-is-reset.md",
+            failsWith = "not to start with: .reset")
     void aVerySlowReaderOfBinaryRowsHasItsAnswer() {
         assertThat(read(10_000, "&format=binary", 30_000, 30_000)).doesNotStartWith("reset");
     }

@@ -7,11 +7,11 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Share;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A storm raises every gauge of a town over four minutes. */
 class RisingRiversTest {
@@ -39,9 +39,9 @@ class RisingRiversTest {
     private static final int SEEDS = 12;
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "in a rise's first minutes, unsure chances are just over 0.03 off",
-            withExceptions = AssertionError.class)
+            failsWith = "cases. Expecting actual: .* less than: 0.03")
     void unsureChancesComeTrueAsOftenAsTheySay() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             assertCalibrated(seed);

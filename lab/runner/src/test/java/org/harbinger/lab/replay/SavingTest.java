@@ -7,6 +7,7 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.lab.baseline.Baselines;
 import org.harbinger.lab.harness.Harness;
 import org.harbinger.lab.load.ModelCache;
@@ -17,7 +18,6 @@ import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.harbinger.lab.score.Slice;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The product's defaults, on a small city of generated traces that they were never tuned on. */
 class SavingTest {
@@ -89,9 +89,9 @@ class SavingTest {
 
     /** One town can pass by luck, so each of several must. */
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "the controller's margin is too thin for eight hours of a small town",
-            withExceptions = AssertionError.class)
+            failsWith = "Gate (slices|calibration): NOT PASSED")
     void everyGatePassesInOtherTownsToo() {
         for (long seed = 8; seed <= 14; seed++) {
             World day = World.load(CALM.scenario().overridden(seed, "8h"), null);

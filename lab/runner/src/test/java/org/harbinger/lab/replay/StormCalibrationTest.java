@@ -7,12 +7,12 @@ import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.Timeline;
 import org.harbinger.field.world.World;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.score.Gates;
 import org.harbinger.lab.score.Limit;
 import org.harbinger.lab.score.Score;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A front crosses a town, and each air monitor's value leaps as it passes. */
 class StormCalibrationTest {
@@ -21,9 +21,9 @@ class StormCalibrationTest {
     private static final int SEEDS = 12;
 
     @Test
-    @ExpectedToFail(
+    @KnownBug(
             value = "until a district's first readings show the storm, its forecasts are those of a calm day",
-            withExceptions = AssertionError.class)
+            failsWith = "less than or equal to: 0.03")
     void probabilitiesAreCalibratedInTheFirstMinute() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             World town = town(seed);

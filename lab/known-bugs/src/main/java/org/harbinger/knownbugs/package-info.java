@@ -1,0 +1,2 @@
+/** The annotation for tests that show an open bug. */
+package org.harbinger.knownbugs;
