@@ -57,7 +57,7 @@ With `use_username_as_clientid`, the bridge's two connections ended each other, 
 
 ## What it costs
 
-- Devices that publish retained values with no time need `--trust-retained`, and are unchecked from each connection of the bridge until their next message.
+- Devices that publish retained values with no time need `--trust-retained`, and at QoS 0 are unchecked from each connection of the bridge until their next message ([at first, at any QoS](checking-the-connectors-and-files.md)).
 - An `online` on a sensor's own topic, or a frame that its codec does not decode, leaves it unchecked until its next value.
 - After each connection, a sensor's first message with no time may make it unchecked for a moment, if the doubt is saved before the reading.
 - The live subscription opens one more connection each time.

@@ -31,7 +31,7 @@ A line with an `as_of` stores that whatever became of its value. The old objecti
 
 **Backups.** A sensor whose only line was a reopening now has an `order` with just its `as_of`. Release 0.4.0 refuses an order that has no time, so this one carries an empty time for an "out of service", which 0.4.0 ignores for a sensor in service. That spared a check of the cluster's version in the backup.
 
-**Capacity.** A line with an `as_of` is not bounded by the capacity. We weighed two other rules. Dropping the bound everywhere would let a dock of 20 verify a stray 254. Registering a feed's stations with no capacity would take it from forecasts and from users, and a gateway with only a key cannot change a registration.
+**Capacity.** A line with an `as_of` is not bounded by the capacity, if it also says that its station is in service ([why that too](checking-the-connectors-and-files.md)). We weighed two other rules. Dropping the bound everywhere would let a dock of 20 verify a stray 254. Registering a feed's stations with no capacity would take it from forecasts and from users, and a gateway with only a key cannot change a registration.
 The trap was that every rebuild of a shard forgot readings over the capacity. Had it gone by the stored `as_of`, which a clock's step can reset, a restarted replica would have differed from the others, [as happened once before](bugs/lowered-capacity.md). So a rebuild now judges by the kind alone, and only an entry that places the sensor judges by its capacity.
 
 ## What failed

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows a feed on a real HTTP server into a real cluster. */
 @Timeout(120)
@@ -304,6 +305,22 @@ class GbfsFeedTest {
         publishStations("station_status", 60, counted);
         next.round();
         assertThat(onlyLabel()).isEqualTo(Label.PREDICTED_MATCH);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A key cannot list its gateway's sensors", withExceptions = AssertionError.class)
+    void aStationThatLeftWhileAGatewayWithOnlyAKeyWasDownIsUnchecked() throws Exception {
+        publishStations("station_information", 86_400, place(1, ""));
+        publishStations("station_status", 60, status(1, 8, true, feedSeconds - 60));
+        follower("station_status").round();
+        publishStations("station_status", 60);
+
+        URI url = URI.create("http://127.0.0.1:" + publisher.getAddress().getPort() + "/station_status");
+        Uploader uploader = new Uploader(server.client.pusher(server.token)::push, RealHost.CLOCK);
+        new FeedFollower(new FeedClient(url, List.of(), TlsFiles.NONE), null, "p", null, uploader, RealHost.CLOCK)
+                .round();
+
+        assertThat(onlyLabel()).isEqualTo(Label.UNCHECKED);
     }
 
     @Test
