@@ -6,32 +6,24 @@ import collections
 import city
 from checks.history import History
 from checks.record import Contact
-from checks.register import FOREVER
 from checks.verdict import Verdict
 
 HOUR_MS = 3_600_000
-READ_GAP_MS, REPORT_GAP_MS, SAVED_UP = 130_000, 300_000, 3
+READ_GAP_MS, SAVED_UP = 130_000, 3
 IN_FLIGHT_MS = 5000  # A probe that was charged before a change may leave after it.
 SLACK_MS = 50
 STARVED_MS = 700_000
 
 
-def is_report(contact: Contact) -> bool:
-    return contact.outcome.startswith("report")
-
-
 def check(history: History, verdict: Verdict) -> None:
     for id, contacts in history.contacts.items():
-        probes, reports = [c for c in contacts if not is_report(c)], [c for c in contacts if is_report(c)]
         check_hour(history, verdict, id, contacts)
-        check_bucket(verdict, "P33", "reads keep to their bucket", probes, READ_GAP_MS)
-        check_bucket(verdict, "P34", "reports keep to their bucket", reports, REPORT_GAP_MS)
+        check_bucket(verdict, "P33", "reads keep to their bucket", contacts, READ_GAP_MS)
         check_probes(history, verdict, id, contacts)
-        check_reports(history, verdict, id, reports)
     everything = sorted(c for contacts in history.contacts.values() for c in contacts)
     check_rests(history, verdict, everything)
-    check_withheld_confirmation(history, verdict, [c for c in everything if not is_report(c)])
-    check_rates(history, verdict, [c for c in everything if not is_report(c)])
+    check_withheld_confirmation(history, verdict, everything)
+    check_rates(history, verdict, everything)
     check_starving(history, verdict)
     check_lists(history, verdict)
 
@@ -77,116 +69,38 @@ def check_bucket(verdict: Verdict, promise: str, name: str, contacts: list[Conta
         full_at = max(full_at, contact.time) + gap_ms * 0.999
 
 
-def left_gateway_at(history: History, contact: Contact) -> float | None:
-    """When the sensor left the contact's gateway, or None unless it may have been armed there."""
-    versions = history.sensors.during(contact.sensor, 0, contact.time)
-    there = [v for v in versions if v.value and v.value["gateway"] == contact.gateway]
-    armed = any(v.value["reports"] or history.was_lost(0, v.end) for v in there)  # A lost ledger counts as armed.
-    return max(v.end for v in there) + IN_FLIGHT_MS if armed else None
-
-
-def is_through_former_gateway(history: History, contact: Contact) -> bool:
-    return not is_report(contact) and (left_gateway_at(history, contact) or FOREVER) < contact.time
-
-
-def is_undisturbed(history: History, time: float) -> bool:
-    """Whether a reply at this time must have reached the shard's log."""
-    t0, t1 = time - IN_FLIGHT_MS, time + IN_FLIGHT_MS
-    return history.is_calm(t0, t1) and not history.faults_during(t0, t1)
-
-
 def check_probes(history: History, verdict: Verdict, id: str, contacts: list[Contact]) -> None:
     highest, last = 0, None
     for contact in contacts:
-        if not is_report(contact):
+        verdict.expect(
+            "P35", "each probe has a higher seq than any contact before it", contact.seq > highest, contact, highest
+        )
+        rows = [row for row in history.sensors.possible(id, contact.time - IN_FLIGHT_MS, contact.time) if row]
+        verdict.expect(
+            "P36",
+            "only a registered, unpaused sensor in service is read, through its gateway",
+            any(not row["paused"] and not row["out_of_service"] and row["gateway"] == contact.gateway for row in rows),
+            contact,
+            rows,
+        )
+        if (
+            last
+            and last.outcome == "reading"
+            and len(history.sensors.possible(id, last.time - IN_FLIGHT_MS, contact.time)) == 1
+        ):
             verdict.expect(
-                "P35", "each probe has a higher seq than any contact before it", contact.seq > highest, contact, highest
-            )
-            rows = [row for row in history.sensors.possible(id, contact.time - IN_FLIGHT_MS, contact.time) if row]
-            left = left_gateway_at(history, contact)
-            verdict.expect(
-                "P36",
-                "only a registered, unpaused sensor in service is read, through its gateway",
-                any(
-                    not row["paused"] and not row["out_of_service"] and (row["gateway"] == contact.gateway or left)
-                    for row in rows
-                ),
+                "P77",
+                "a sensor is not read again while its reading is fresh",
+                contact.time - last.time >= 5000,
+                last,
                 contact,
-                rows,
             )
-            if left and is_through_former_gateway(history, contact):
-                cancels = [
-                    c
-                    for c in contacts
-                    if not is_report(c) and c.gateway == contact.gateway and left < c.time <= contact.time
-                ]
-                verdict.expect(
-                    "P36", "a former gateway makes at most three tries to cancel its arm", len(cancels) <= 3, cancels
-                )
-                confirmed = [c for c in cancels[:-1] if c.outcome == "reading" and is_undisturbed(history, c.time)]
-                verdict.expect(
-                    "P36",
-                    "a former gateway reads no more once its cancel was answered",
-                    not confirmed or history.was_lost(confirmed[-1].time, contact.time),
-                    cancels,
-                )
-                check_cancel(history, verdict, contact)
-            if (
-                last
-                and last.outcome == "reading"
-                and len(history.sensors.possible(id, last.time - IN_FLIGHT_MS, contact.time)) == 1
-            ):
-                verdict.expect(
-                    "P77",
-                    "a sensor is not read again while its reading is fresh",
-                    contact.time - last.time >= 5000,
-                    last,
-                    contact,
-                )
-            last = contact
+        last = contact
         highest = max(highest, contact.seq)
 
 
-def check_cancel(history: History, verdict: Verdict, cancel: Contact) -> None:
-    """The log does not say what a probe carried. But a sensor that has heard a cancel sends no more reports there."""
-    if cancel.outcome in ("reading", "reply-lost"):
-        versions = history.sensors.during(cancel.sensor, cancel.time, FOREVER)
-        back = min((v.start for v in versions if v.value and v.value["gateway"] == cancel.gateway), default=FOREVER)
-        reports = [
-            c
-            for c in history.contacts[cancel.sensor]
-            if is_report(c) and c.gateway == cancel.gateway and cancel.time < c.time < back
-        ]
-        verdict.expect("P36", "each read through a former gateway ends the arm there", not reports, cancel, reports[:3])
-
-
-def check_reports(history: History, verdict: Verdict, id: str, reports: list[Contact]) -> None:
-    heard_while_paused: set[int] = set()
-    since: int | None = None
-    for report in reports:
-        verdict.expect(
-            "P37",
-            "only a sensor with `reports` is armed",
-            history.may_report_from.get(id, FOREVER) <= report.time,
-            report,
-        )
-        rows = history.sensors.possible(id, (since or report.time) - IN_FLIGHT_MS, report.time)
-        if not all(row is None or row["paused"] for row in rows):
-            heard_while_paused, since = set(), None
-        elif report.outcome == "report":
-            heard_while_paused.add(report.seq)
-            since = since or report.time
-            verdict.expect(
-                "P37",
-                "pausing or removing a sensor ends its arm within two reports",
-                len(heard_while_paused) <= 2,
-                report,
-                since,
-            )
-
-
 def check_rests(history: History, verdict: Verdict, contacts: list[Contact]) -> None:
-    probes = [c for c in contacts if not is_report(c)]
+    probes = contacts
     spent: list[tuple[float, set[str] | None]] = [
         (e["t0"], None) for e in history.of("restored", new_cluster=True) + history.of("recovered", everything=True)
     ]
@@ -250,9 +164,9 @@ def check_rates(history: History, verdict: Verdict, probes: list[Contact]) -> No
 def check_starving(history: History, verdict: Verdict) -> None:
     """The hot sensors are asked for all the time. A fault may waste a read, and stops the clock of a ledger."""
     for id in city.HOT:
-        probes = [c for c in history.contacts.get(id, ()) if not is_report(c)]
+        probes = history.contacts.get(id, [])
         row = history.sensors.ever(id)[0]
-        if row["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0] and not row["reports"]:
+        if row["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0]:
             for probe, following in zip(probes, [c.time for c in probes[1:]] + [history.end]):
                 if (
                     probe.outcome == "reading"

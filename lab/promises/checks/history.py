@@ -44,10 +44,6 @@ class History:
         self.owed = Register(self._with_lost_moves(self.sensor_writes(lost_shards=False)))
         self.models = Register(self._with_lost_moves(self._model_writes(), city.MODELS))
         self.keys = Register(self._key_writes())
-        self.may_report_from = {
-            id: next((v.start for v in versions if v.value and v.value["reports"]), FOREVER)
-            for id, versions in self.sensors.versions.items()
-        }
         self.grid = functools.lru_cache(16)(self._grid)
 
     def of(self, op: str, **having: Any) -> list[Event]:

@@ -3,7 +3,6 @@
 import collections
 
 import city
-from checks.contacts import is_through_former_gateway
 from checks.history import History
 from checks.register import FOREVER
 from checks.rows import DATING_MS
@@ -38,9 +37,6 @@ def check(history: History, verdict: Verdict, shown: Shown) -> None:
             tries,
             shown.first_reply[id, seq],
         )
-        for contact in history.by_seq.get((id, seq), ())[:1]:
-            former = is_through_former_gateway(history, contact)
-            verdict.expect("P36", "no reading through a former gateway is shown", not former, contact)
         if tries:
             verdict.expect(
                 "P22",

@@ -169,11 +169,10 @@ def check_forecast(search: Search, page: Page, row: Row, where: Json) -> None:
             fresh,
             last,
         )
-    armed = history.may_report_from.get(id, FOREVER) <= page["t1"]
     if "max_age_s" in query:
         search.expect(
             "P20",
-            "a search's max_age_s holds" + " for a sensor that may be armed" * armed,
+            "a search's max_age_s holds",
             age_ms <= query["max_age_s"] * 1000 + DATING_MS,
             where,
             row,

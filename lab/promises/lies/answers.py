@@ -133,22 +133,9 @@ def predict_under_confidence_1(patient: Patient) -> None:
     patient.row(is_predicted, lambda query: query.get("reject_below") != 0)[0].update(confidence=1, wait_ms=1000)
 
 
-def too_old(armed: bool) -> Lie:
-    def plant(patient: Patient) -> None:
-        def fits(row: Row) -> object:
-            return (
-                is_predicted(row)
-                and row.get("age_s", 0) > 20
-                and patient.history.sensors.ever(row["id"])[0]["reports"] == armed
-            )
-
-        patient.row(fits)[0]["max_age_s"] = 6
-
-    return plant
-
-
-lie("P20", "a search's max_age_s holds")(too_old(False))
-lie("P20", "a search's max_age_s holds for a sensor that may be armed")(too_old(True))
+@lie("P20", "a search's max_age_s holds")
+def too_old(patient: Patient) -> None:
+    patient.row(lambda row: is_predicted(row) and row.get("age_s", 0) > 20)[0]["max_age_s"] = 6
 
 
 @lie("P20", "a kind's max_age_s holds")

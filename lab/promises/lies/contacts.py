@@ -4,12 +4,9 @@ from collections.abc import Callable
 from typing import Any
 
 import city
-from checks.contacts import is_undisturbed, left_gateway_at
-from checks.record import Contact
-from checks.register import FOREVER
 from events import Event, Row
 from lies.catalog import FAR, Lie, first, lie
-from lies.patient import NoMaterial, Patient
+from lies.patient import Patient
 
 
 def contacts(count: int, gap_ms: float, wanted: Callable[[Row], object] = lambda row: True, **how: Any) -> Lie:
@@ -25,14 +22,9 @@ def contacts(count: int, gap_ms: float, wanted: Callable[[Row], object] = lambda
 lie("P3", "at most 30 contacts in any hour, of sensors that had 25")(contacts(31, 119_990))
 lie("P32", "a sensor keeps to its own reads_per_hour")(contacts(7, 599_000, lambda row: row["reads_per_hour"] == 6))
 lie("P33", "reads keep to their bucket")(contacts(4, 43_000))
-lie("P34", "reports keep to their bucket")(contacts(4, 99_000, outcome="report"))
 lie("P35", "each probe has a higher seq than any contact before it")(contacts(2, 10_000, seq=2**53))
 lie("P36", "only a registered, unpaused sensor in service is read, through its gateway")(
     contacts(1, 0, gateway="elsewhere")
-)
-lie("P37", "only a sensor with `reports` is armed")(contacts(1, 0, lambda row: not row["reports"], outcome="report"))
-lie("P37", "pausing or removing a sensor ends its arm within two reports")(
-    lambda patient: patient.add_contacts(city.MODELS[0], [FAR, FAR + 400_000, FAR + 800_000], "report")
 )
 lie("P76", "a gateway transmits no more than its reads_per_s")(contacts(city.GATEWAY_READS_PER_S + 1, 18))
 lie("P77", "a sensor is not read again while its reading is fresh")(contacts(2, 4000))
@@ -59,46 +51,6 @@ def no_read_after_the_confirmation(patient: Patient) -> None:
     patient.contacts = [contact for contact in patient.contacts if contact.time < said]
 
 
-def former_gateway(patient: Patient) -> tuple[str, str]:
-    """A sensor that is read now, and a gateway that it has left, where it may have been armed."""
-    for id in city.BULK + city.ROAMING + city.CHURN:
-        rows = [v.value for v in patient.history.sensors.versions[id] if v.value]
-        if rows[0]["reports"] and rows[0]["gateway"] not in [row["gateway"] for row in rows[1:]] and len(rows) > 3:
-            return id, rows[0]["gateway"]
-    raise NoMaterial
-
-
-@lie("P36", "a former gateway makes at most three tries to cancel its arm")
-def endless_cancels(patient: Patient) -> None:
-    id, gateway = former_gateway(patient)
-    patient.add_contacts(id, [FAR + n * 400_000 for n in range(4)], gateway=gateway)
-
-
-@lie("P36", "a former gateway reads no more once its cancel was answered")
-def needless_cancel(patient: Patient) -> None:
-    history = patient.history
-    id, gateway = former_gateway(patient)
-    left = left_gateway_at(history, Contact(FAR, gateway, id, "reading", 0, 0)) or FOREVER
-    times = (at for start, end in history.calms for at in range(int(start), int(end), 500))
-    at = first(at for at in times if at > left and is_undisturbed(history, at) and not history.was_lost(at, FAR))
-    patient.add_contacts(id, [at, FAR], gateway=gateway)
-
-
-@lie("P36", "each read through a former gateway ends the arm there")
-def plain_read_through_a_former_gateway(patient: Patient) -> None:
-    id, gateway = former_gateway(patient)
-    patient.add_contacts(id, [FAR], gateway=gateway)
-    patient.add_contacts(id, [FAR + 400_000], "report", gateway)
-
-
-@lie("P36", "no reading through a former gateway is shown")
-def shown_cancel(patient: Patient) -> None:
-    id, gateway = former_gateway(patient)
-    patient.add_contacts(id, [FAR], gateway=gateway)
-    _, _, row = patient.row(lambda row: "reading" in row)
-    row["id"], row["reading"]["seq"] = id, 2**53
-
-
 @lie("P36", "a paused gateway's sensors are not read")
 def read_through_paused_gateway(patient: Patient) -> None:
     pause = first(
@@ -122,9 +74,7 @@ def starve(patient: Patient) -> None:
         first(
             id
             for id in city.HOT
-            if (row := patient.history.sensors.ever(id)[0])["reads_per_hour"] == 30
-            and row["kind"] == city.KINDS[0]
-            and not row["reports"]
+            if (row := patient.history.sensors.ever(id)[0])["reads_per_hour"] == 30 and row["kind"] == city.KINDS[0]
         ),
         [start - 700_000],
     )
