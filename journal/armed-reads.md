@@ -1,5 +1,7 @@
 # Armed reads
 
+Arms were [removed in 0.5.0](retiring-arms.md).
+
 By reads alone we are within a tenth of the floor. A read can also leave a request behind: report when you next cross these edges.
 Unless a row says otherwise, figures are contacts a sensor-hour from `stress --kinds KIND --servers 1` on `day-armed`, seed 12, one
 run each. The planner and the forecasts were being rewritten meanwhile, so rows compare only within a table.

@@ -12,3 +12,5 @@ A mistake there would let a sensor pass 30, while the present rule only wastes r
 A change of endpoint after an arm has ended costs nothing: `FormerGatewayTest.shouldAbandonNoArmThatHasEndedWhenItsGatewayGetsAnotherEndpoint`.
 
 **Test.** `FormerGatewayTest.shouldAbandonNoArmOfAGatewayThatNeverSentOne` is expected to fail.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

@@ -48,3 +48,5 @@ Air fails `calibration` in both runs (0.036 and 0.040). In a tenth of the storm 
 **Test.** `ArmPolicyTest.sensorsThatLeapTogetherDoNotSwampTheirGateway` now reads each arm's own time in place of the constant, and passes.
 
 **Checked.** No independent check has tried to break it yet.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

@@ -33,3 +33,5 @@ within 247 s, then has one chance in 32,768 of getting its own earlier id.
 | Store the last tick | It closes the gap, unless the folder is lost or put back. A gateway has no folder today, so every deployment would need one. |
 
 **Cost.** One address and port takes 100 plain reads and 100 arms a second, with 2,000 of each saved up. A gateway starts 110 ms later.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

@@ -15,3 +15,5 @@ No longer interval helps: the ledgers are in different shards, and each must all
 **Cost.** Shared devices that are read over HTTP, or whose shards were not forced, now also get at most 25 reads an hour after such a loss.
 
 **Tests.** `UnseenArmOfADeviceTest`, whose `everyShareIsOne` is expected to fail, and `StaleShardTest.shouldLeaveRoomForAnUnseenArmInTheSharesOfIntactShardsToo`.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

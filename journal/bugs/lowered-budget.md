@@ -48,3 +48,5 @@ Refusing the lower budget until the arm has ended would make the promise true in
 
 **Cost.** After its budget is lowered, an armed sensor goes unread for up to an hour, and again after each probe that fails to end the old arm. From 30 to 29 nothing is added.
 A sensor with `reports` and a budget under 29 pays the same once after its arm's origin is lost, as in a restore or an upgrade from a release that kept none. If its gateway cannot arm, no probe ends that, and it pays at each read until its budget is 29 or more.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

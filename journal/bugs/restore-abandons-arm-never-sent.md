@@ -13,3 +13,5 @@ An independent check found it on real processes, and `lab/bugs/budget/restore_ab
 **What was tried.** The backup was made to name the gateway's boot. If that boot still ran after the restore, and had used one endpoint, no arm was abandoned. That worked in the simulation, and was taken out again.
 It is unsafe: since the backup the sensor may have been [armed through another gateway](restore-forgets-arm-of-later-gateway.md). The backup, the first gateway's memory and the device's answer to a cancel are then all as in this script.
 So a rule that passes this script allows a 31st contact there. The script is expected to fail.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

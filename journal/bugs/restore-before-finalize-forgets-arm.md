@@ -16,3 +16,5 @@ Each has an expected failure in `UnseenArmTest`, with 34 contacts in an hour: `a
 Finalizing a cluster that was ever restored, even from its own backup, or recovered costs what the restore of another's backup does, and one cancel for each sensor.
 
 **Test.** `UnseenArmTest.theRestoreComesBeforeTheUpgradeIsFinalized`, also with a backup that has no record of arms. The script's worst hour now has 24 contacts.
+
+**Since 0.5.0** no sensor is armed, so this can only concern an arm that an earlier release left. See [retiring arms](../retiring-arms.md). The tests and scripts that armed a sensor are in d74469ca.

@@ -8,14 +8,13 @@ import org.harbinger.api.Kind;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Reading;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.ArmLiabilities;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.ReadCaps;
-import org.harbinger.index.shard.RetiredArms;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.LastReading;
@@ -157,10 +156,8 @@ public record BackedUp(
         if (!sensor.reports() && !liabilities.tellsOfArms()) {
             return this;
         }
-        Registration row = Registrations.intentFor(sensor).getSensor();
-        Carried.Builder old = Carried.newBuilder();
-        LostLedgers.add(liabilities, old, row);
-        Carried capped = RetiredArms.owed(row, old.build(), historyLost);
+        Carried capped = ArmLiabilities.asCap(
+                liabilities, Registrations.intentFor(sensor).getSensor(), historyLost);
         return new BackedUp(
                 sensor.withReports(false),
                 reading,
@@ -195,12 +192,12 @@ public record BackedUp(
 
     /** As {@link #owedBeyond}, before cluster version 10. */
     Optional<Carried> armsBeyond(Registry.Registered now, boolean mayLackArm) {
-        if (!LostLedgers.addsTo(liabilities, now.liabilities(), now.sensor().reports(), mayLackArm)) {
+        if (!ArmLiabilities.addsTo(liabilities, now.liabilities(), now.sensor().reports(), mayLackArm)) {
             return Optional.empty();
         }
         Carried.Builder owed = Carried.newBuilder();
         Registration saved = Registrations.intentFor(sensor).getSensor();
-        LostLedgers.add(liabilities, owed, saved);
+        ArmLiabilities.add(liabilities, owed, saved);
         return Optional.of(owed.build());
     }
 
@@ -238,10 +235,10 @@ public record BackedUp(
         Carried left = LostLedgers.asOf(tombstone, seqFloor);
         // An open charge is closed under the last number, which the reading must then not take. An arm's reports follow
         // it.
-        long seq = left.getLastSeq() + (left.hasOpenCharge() ? 0 : Terms.MOST_REPORTS + 1);
+        long seq = left.getLastSeq() + (left.hasOpenCharge() ? 0 : ArmLiabilities.MOST_REPORTS + 1);
         Intent.Builder intent = Registrations.intentFor(sensor).toBuilder();
         Carried.Builder carried = hasArms
-                ? LostLedgers.assumed(left, intent.getSensor())
+                ? ArmLiabilities.assumed(left, intent.getSensor())
                 : LostLedgers.spent(owing(left), intent.getSensor());
         carried.setLastSeq(seq)
                 .setKind(sensor.kind())
@@ -261,7 +258,7 @@ public record BackedUp(
         long cameMillis = wasElsewhere ? restoredMillis : LocationEpochs.sinceMillis(left);
         carried.setStay(stay.toBuilder().setSinceMs(Math.max(stay.getSinceMs(), cameMillis)));
         if (hasArms) {
-            LostLedgers.add(liabilities, carried, intent.getSensor());
+            ArmLiabilities.add(liabilities, carried, intent.getSensor());
         }
         if (reading != null && !left.hasOpenCharge()) {
             carried.setReading(LastReading.newBuilder()

@@ -23,9 +23,9 @@ import org.harbinger.index.directory.wire.Row;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.shard.ArmLiabilities;
 import org.harbinger.index.shard.LocationEpochs;
 import org.harbinger.index.shard.LostLedgers;
-import org.harbinger.index.shard.UnseenArms;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;
@@ -340,12 +340,12 @@ final class Handover {
     private Carried.Builder spent(Carried left, Registration sensor) {
         return versions.has(ClusterVersion.RELEASE_0_5)
                 ? LostLedgers.spent(left, sensor)
-                : LostLedgers.assumed(left, sensor);
+                : ArmLiabilities.assumed(left, sensor);
     }
 
     private void oweUnseenArm(Registration.Builder registration) {
         if (!registration.hasOwed() && !versions.has(ClusterVersion.RELEASE_0_5)) {
-            registration.setOwed(UnseenArms.OWED);
+            registration.setOwed(ArmLiabilities.UNSEEN_ARM);
         }
     }
 

@@ -10,8 +10,8 @@ import org.harbinger.index.directory.Registry.Charges;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.wire.Home;
 import org.harbinger.index.directory.wire.Intent;
+import org.harbinger.index.shard.ArmLiabilities;
 import org.harbinger.index.shard.LocationEpochs;
-import org.harbinger.index.shard.LostLedgers;
 import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.SavedOrders;
 import org.harbinger.index.shard.wire.Carried;
@@ -94,7 +94,7 @@ final class Registrations {
                 state.getModelVersion(),
                 state.getModel(),
                 state.getModelOutdated(),
-                LostLedgers.liabilitiesOf(held),
+                ArmLiabilities.liabilitiesOf(held),
                 LocationEpochs.stayOf(state),
                 SavedOrders.of(state));
     }

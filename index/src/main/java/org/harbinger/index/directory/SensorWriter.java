@@ -23,7 +23,6 @@ import org.harbinger.api.SameGateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.SensorDraft;
 import org.harbinger.api.SensorWrite;
-import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RetryDeadline;
@@ -45,8 +44,7 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
-import org.harbinger.index.shard.ArmRows;
-import org.harbinger.index.shard.UnseenArms;
+import org.harbinger.index.shard.ArmLiabilities;
 import org.harbinger.index.shard.wire.Carried;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -574,15 +572,14 @@ final class SensorWriter {
             Carried tombstone = found.row().getTombstone();
             Intent.Builder intent = saved.intent(tombstone, seqFloor, restoredMillis, hasArms).toBuilder();
             if (historyLost && hasArms) {
-                intent.getSensorBuilder().setOwed(UnseenArms.OWED);
+                intent.getSensorBuilder().setOwed(ArmLiabilities.UNSEEN_ARM);
             }
             return Plan.of(found, intent.build(), HeapRoom.LASTING);
         }
         long untilMillis = saved.elsewhereUntilMillis(
                 present, restoredMillis, metadata.topology().cluster().getId() != 0);
         Sensor completed = own ? present.sensor() : Assumptions.completed(found, present.sensor(), saved.sensor());
-        UnseenArm unseen = ArmRows.unseenArm(found.carried().getReporting());
-        boolean mayLackArm = own ? unseen.isUncounted() : !unseen.isCounted();
+        boolean mayLackArm = ArmLiabilities.mayLackArm(found.carried(), own);
         Optional<Carried> owed = !historyLost
                 ? Optional.empty()
                 : hasArms ? saved.armsBeyond(present, mayLackArm) : saved.owedBeyond(present);

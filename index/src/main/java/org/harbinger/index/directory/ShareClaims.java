@@ -17,7 +17,7 @@ import org.harbinger.index.directory.Resolver.Found;
 import org.harbinger.index.directory.wire.Share;
 import org.harbinger.index.directory.wire.ShareCommand.Step;
 import org.harbinger.index.directory.wire.ShareVerdict;
-import org.harbinger.index.shard.ArmRows;
+import org.harbinger.index.shard.ArmLiabilities;
 import org.harbinger.index.shard.ReadCaps;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
@@ -75,7 +75,7 @@ final class ShareClaims {
             return joins()
                     && !next.hasCarried()
                     && ((old != null && old.reports())
-                            || ArmRows.showsAnArm(before.carried())
+                            || ArmLiabilities.showsAnArm(before.carried())
                             || ReadCaps.isForRecordedArm(before.carried().getReadCap()));
         }
 
@@ -183,7 +183,8 @@ final class ShareClaims {
             return Math.max(
                     readsPerHour, Math.min(readsPerHour, sensor.getReadCap()) + SharedBudget.ABANDONED_ARM_CONTACTS);
         }
-        int arms = sensor.getReporting().getAbandonedArms() + (ArmRows.showsAnArm(sensor) ? REPORTS_OF_A_LIVE_ARM : 0);
+        int arms = sensor.getReporting().getAbandonedArms()
+                + (ArmLiabilities.showsAnArm(sensor) ? REPORTS_OF_A_LIVE_ARM : 0);
         int leastReads = Math.min(1, readsPerHour);
         return Math.clamp(
                 (long) SharedBudget.ABANDONED_ARM_CONTACTS * arms + leastReads,

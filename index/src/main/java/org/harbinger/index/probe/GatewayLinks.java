@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.harbinger.api.Gateway;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.metadata.Topology;
-import org.harbinger.index.shard.Arming;
+import org.harbinger.index.shard.OldRules;
 import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
@@ -64,7 +64,7 @@ final class GatewayLinks {
      */
     List<GatewayNews> survey(ShardState state, long nowMillis, long wallMillis) {
         List<GatewayNews> news = new ArrayList<>();
-        Map<String, Long> trustedArms = Arming.stillTrusted(state);
+        Map<String, Long> trustedArms = OldRules.trustedArms(state);
         for (String id : state.contents().table().gatewayIds()) {
             to(id, nowMillis);
             bystanders.remove(id);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.Charge;
@@ -24,7 +23,8 @@ public final class Accounts {
     public interface Listener {
         void closed(Close close, OpenCharge charge);
 
-        default void crossed(Crossing crossing, Arming.Fate fate) {}
+        /** Only before cluster version 10. */
+        default void reported(Crossing crossing) {}
     }
 
     private Accounts() {}
@@ -67,9 +67,9 @@ public final class Accounts {
             FutureModels.outdate(state, entry.getOutdatesAfterMs());
         }
         entry.getClosesList().forEach(close -> close(state, close, listener));
-        entry.getCrossingsList().forEach(crossing -> listener.crossed(crossing, Arming.cross(state, crossing)));
+        OldRules.takeReports(state, entry, listener);
         entry.getGatewaysList().forEach(news -> GatewayConditions.follow(state, news));
-        entry.getArmsList().forEach(news -> ArmBudgets.follow(state, news));
+        OldRules.takeNewsOfArms(state, entry);
         return entry.getChargesList().stream()
                 .map(charge -> charge(state, charge))
                 .toList();
@@ -112,13 +112,10 @@ public final class Accounts {
         if (!state.owns(slot)
                 || table.has(slot, SensorTable.CHARGED | SensorTable.PAUSED)
                 || !Ledger.allows(table.fullAtMillis(slot), nowMillis)
-                || !ArmBudgets.allows(state, slot, charge.getCharge())) {
+                || !isAllowed(state, slot, charge.getCharge())) {
             return 0;
         }
-        int skipped = table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
-        if (charge.getCharge().getArm().getEdgesCount() > 0) {
-            table.setFlag(slot, SensorTable.REPORTING, true);
-        }
+        int skipped = OldRules.open(state, slot, charge.getCharge());
         state.openCharges.put(
                 charge.getId(),
                 charge.getCharge().toBuilder()
@@ -129,6 +126,12 @@ public final class Accounts {
         table.setFlag(slot, SensorTable.CHARGED, true);
         state.setChargeSeq(slot, state.highestSeq(slot) + skipped + 1);
         return table.lastSeq(slot);
+    }
+
+    private static boolean isAllowed(ShardState state, int slot, OpenCharge charge) {
+        return state.hasArms()
+                ? OldRules.allows(state, slot, charge)
+                : !charge.hasArm() && charge.getGateway().equals(state.table.gatewayId(slot));
     }
 
     private static void close(ShardState state, Close close, Listener listener) {
@@ -149,11 +152,7 @@ public final class Accounts {
                     slot,
                     Ledger.afterContact(table.fullAtMillis(slot), state.time.getTickMs(), state.readsPerHour(slot)));
         }
-        if (mayHaveBeenSent && state.hasArms()) {
-            ArmBudgets.closed(state, slot, close, charge);
-        } else if (close.getUnknownSensor() && state.hasArms()) {
-            ArmBudgets.closedAsUnknown(state, slot, close, charge);
-        }
+        OldRules.settleArm(state, slot, close, charge);
         // A sensor that its gateway does not know counts as silent, so that it is asked for less and less often.
         if (mayHaveBeenSent || close.getUnknownSensor()) {
             if (close.getEnding() == Ending.ENDING_UNKNOWN || charge.getSuperseded()) {
@@ -161,9 +160,7 @@ public final class Accounts {
             } else {
                 Readings.learnAnswer(state, slot, close, charge);
             }
-            if (state.hasArms()) {
-                Arming.probed(state, slot, close, charge);
-            }
+            OldRules.noteArm(state, slot, close, charge);
         }
         Pushes.showIfDue(state, slot, charge.getChargedAtMs());
         listener.closed(close, charge);

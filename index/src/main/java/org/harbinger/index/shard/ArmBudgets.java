@@ -25,13 +25,13 @@ import org.harbinger.protocol.Radio;
  *
  * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
  */
-public final class ArmBudgets {
+final class ArmBudgets {
     /** An unwanted arm is worth this many probes. */
-    public static final int MOST_TRIES = 3;
+    static final int MOST_TRIES = 3;
 
     private ArmBudgets() {}
 
-    public static Origin origin(ShardState state, int slot) {
+    static Origin origin(ShardState state, int slot) {
         return state.arms.origin(slot);
     }
 
@@ -48,7 +48,7 @@ public final class ArmBudgets {
     }
 
     /** Whether the sensor may be sent an arm. */
-    public static boolean isArmable(ShardState state, int slot) {
+    static boolean isArmable(ShardState state, int slot) {
         SensorTable table = state.table;
         return table.has(slot, SensorTable.REPORTS)
                 && !table.has(slot, SensorTable.UNARMABLE | SensorTable.OFFENDER)
@@ -57,18 +57,18 @@ public final class ArmBudgets {
     }
 
     /** Whether it may hold an arm from a gateway that is no longer its own. */
-    public static boolean isStray(ShardState state, int slot) {
+    static boolean isStray(ShardState state, int slot) {
         Origin origin = origin(state, slot);
         return origin.isKnown() && !origin.gateway().equals(state.table.gatewayId(slot));
     }
 
     /** Whether it may hold an arm that was made for a greater budget. */
-    public static boolean isOverBudget(ShardState state, int slot) {
+    static boolean isOverBudget(ShardState state, int slot) {
         return origin(state, slot).budget() > state.table.readsPerHour(slot);
     }
 
     /** Whether it was sent an arm that it may still hold, though its {@code reports} have been switched off. */
-    public static boolean isSwitchedOff(ShardState state, int slot) {
+    static boolean isSwitchedOff(ShardState state, int slot) {
         return state.table.has(slot, SensorTable.REPORTING)
                 && !state.table.has(slot, SensorTable.REPORTS)
                 && (origin(state, slot).showsAnArm() || state.arms.get(slot) != null);

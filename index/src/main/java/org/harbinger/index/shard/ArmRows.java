@@ -13,14 +13,14 @@ import org.harbinger.index.shard.wire.Reporting;
 import org.harbinger.index.shard.wire.StoredArm;
 
 /** Turns arms into what the log and the snapshots store, and back. */
-public final class ArmRows {
+final class ArmRows {
     private static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
     private static final HeldArm.State[] STATES = HeldArm.State.values();
     private static final UnseenArm[] UNSEEN = UnseenArm.values();
 
     private ArmRows() {}
 
-    public static ArmTerms stored(Terms terms) {
+    static ArmTerms stored(Terms terms) {
         return ArmTerms.newBuilder()
                 .addAllEdges(terms.edges())
                 .setMostReports(terms.mostReports())
@@ -44,7 +44,7 @@ public final class ArmRows {
     }
 
     /** The time within which a leap is to be reported. */
-    public static int leapMillis(ArmTerms stored) {
+    static int leapMillis(ArmTerms stored) {
         return Math.max(Terms.LEAST_LEAP_MILLIS, stored.getLeapMs());
     }
 
@@ -102,12 +102,12 @@ public final class ArmRows {
                 unseenArm(row));
     }
 
-    public static UnseenArm unseenArm(Reporting row) {
+    static UnseenArm unseenArm(Reporting row) {
         return UNSEEN[row.getUnseenArm()];
     }
 
     /** Whether a sensor is known to have been sent an arm, and has not confirmed its end. */
-    public static boolean showsAnArm(Carried sensor) {
+    static boolean showsAnArm(Carried sensor) {
         Reporting row = sensor.getReporting();
         return row.getMayHoldArm()
                 && (origin(row).showsAnArm()

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The budget is {@link ArmBudgets}' concern. What is here decides no more than how far silence is believed.
  */
-public final class Arming {
+final class Arming {
     /** What became of a crossing. */
-    public enum Fate {
+    enum Fate {
         /** It cannot be taken here and now, so the gateway must keep it. */
         DEFERRED,
         TAKEN,
@@ -104,15 +104,16 @@ public final class Arming {
             if (state.uplinks.lastMillis(slot) != 0) {
                 // Its number cannot show whether it is a repeat, since a push may have passed that.
                 ArmBudgets.reportedInVain(state, slot, crossing);
-                Readings.learnPassedReport(state, slot, report, crossing.getHeardAtMs());
+                ReportReadings.learnPassedReport(state, slot, report, crossing.getHeardAtMs());
             }
             return Fate.OVERTAKEN;
         }
         ArmBudgets.reported(state, slot, report);
         HeldArm arm = state.arms.get(slot);
-        boolean learnt = Readings.learnReport(state, slot, report, crossing.getHeardAtMs());
+        boolean learnt = ReportReadings.learnReport(state, slot, report, crossing.getHeardAtMs());
         if (arm != null) {
-            long madeMillis = Math.max(Readings.madeMillis(report, crossing.getHeardAtMs()), table.takenAtMillis(slot));
+            long madeMillis =
+                    Math.max(ReportReadings.madeMillis(report, crossing.getHeardAtMs()), table.takenAtMillis(slot));
             HeldArm next = learnt ? arm.reported(table.value(slot), madeMillis) : arm;
             boolean goesOn = learnt && report.getHeld() == Held.HELD_ARMED && arm.numbers(report.getSeq());
             state.arms.set(slot, goesOn ? next : next.endedBy(report.getSeq()));
@@ -148,7 +149,7 @@ public final class Arming {
     }
 
     /** For each gateway that has arms whose silence counts, the {@code arms_lost_ms} that ends them all. */
-    public static Map<String, Long> stillTrusted(ShardState state) {
+    static Map<String, Long> stillTrusted(ShardState state) {
         Map<String, Long> byGateway = new HashMap<>();
         for (int slot = 0; !state.arms.isEmpty() && slot < state.table.slots(); slot++) {
             HeldArm arm = state.arms.get(slot);

@@ -23,7 +23,7 @@ final class FalseStorms {
         });
         if (anyRefused) {
             for (int slot : inStorms) {
-                state.arms.set(slot, null);
+                OldRules.forgetArm(state, slot);
                 if (state.saferRules()
                         && state.pushNumbers.isWaiting(slot)
                         && accepts(state, kind, slot, forecaster.lastValue(slot))) {

@@ -18,7 +18,7 @@ final class GatewayConditions {
         for (int slot = 0; slot < table.slots(); slot++) {
             if (table.gateway(slot) == number) {
                 table.setFlag(slot, SensorTable.CUT_OFF, isCutOff(news));
-                Arming.follow(state, slot, old, news);
+                OldRules.followGateway(state, slot, old, news);
             }
         }
     }

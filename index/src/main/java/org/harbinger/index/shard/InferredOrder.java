@@ -2,7 +2,6 @@ package org.harbinger.index.shard;
 
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
-import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
@@ -53,10 +52,7 @@ final class InferredOrder {
             return new NewestObservation(Source.PUSHED, TimeInterval.at(dateMillis), (float) value, false);
         }
         long latestMillis = dateMillis + SLOWEST_RADIO_MILLIS;
-        HeldArm arm = state.arms.get(slot);
-        if (arm != null && arm.byReport()) {
-            latestMillis = Math.max(latestMillis, arm.wordMillis());
-        }
+        latestMillis = Math.max(latestMillis, OldRules.lastReportMillis(state, slot));
         LastReport report = state.pushNumbers.lastReport(slot);
         if (report != null) {
             latestMillis = Math.max(latestMillis, report.getLatestMs());

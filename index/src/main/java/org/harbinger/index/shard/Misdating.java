@@ -159,7 +159,7 @@ public final class Misdating {
         } else if (state.saferRules() && !spared) {
             keepOrder(state, slot);
         }
-        state.arms.set(slot, null);
+        OldRules.forgetArm(state, slot);
         state.openCharges.computeIfPresent(
                 state.table.id(slot),
                 (_, open) -> open.toBuilder().setSuperseded(true).build());

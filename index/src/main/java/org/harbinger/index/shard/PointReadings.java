@@ -67,7 +67,7 @@ final class PointReadings {
             miss(state.table, slot, seen);
             return false;
         }
-        long madeMillis = Readings.madeMillis(report, heardMillis);
+        long madeMillis = ReportReadings.madeMillis(report, heardMillis);
         long takenMillis = Math.max(seen.dateMillis(), PointOrder.readingMillis(state, slot, seen) + 1);
         Forecaster forecaster = state.contents.forecaster();
         long historyMillis = PointOrder.historyMillis(state, slot, seen);
@@ -124,7 +124,7 @@ final class PointReadings {
 
     /** No probe times a report's journey, so its date allows for the slowest radio. */
     private static Observation reportIn(ShardState state, int slot, Close report, long heardMillis) {
-        long madeMillis = Readings.madeMillis(report, heardMillis);
+        long madeMillis = ReportReadings.madeMillis(report, heardMillis);
         long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
         // In doubt a sensor is taken out of service, since that never makes it a match.
         long latestMillis = madeMillis + (Readings.isOutOfService(report) ? SLOWEST_RADIO_MILLIS : 0);

@@ -10,8 +10,6 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Precision;
 import org.harbinger.api.Reading;
-import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
@@ -195,13 +193,13 @@ final class Pushes {
         if (push.getTakenAtMs() <= state.uplinks.lastMillis(slot)) {
             boolean contradicts = state.saferRules()
                     ? !takeRepeat(state, slot, push, value, nowMillis)
-                    : PointReadings.contradicts(state, slot, push, value);
+                    : OldRules.contradicts(state, slot, push, value);
             return contradicts ? PushFate.PUSH_FATE_CONTRADICTS : PushFate.PUSH_FATE_KNOWN;
         }
         state.locationEpochs.correct(slot, nowMillis);
         boolean newest = state.saferRules()
                 ? take(state, slot, push, value, nowMillis)
-                : PointReadings.takePush(state, slot, push, value, nowMillis);
+                : OldRules.takePush(state, slot, push, value, nowMillis);
         return newest ? PushFate.PUSH_FATE_NEWEST : PushFate.PUSH_FATE_KNOWN;
     }
 
@@ -354,7 +352,7 @@ final class Pushes {
     /** Takes the sensor's newest value, which has no number of its own. */
     static void learn(ShardState state, int slot, Observation seen, Use use) {
         state.contents.planner().onPush(slot, seen.value(), seen.dateMillis(), use != Use.SETS_VALUE);
-        if (use == Use.TRAINS && state.arms.get(slot) == null) {
+        if (use == Use.TRAINS && !OldRules.hasTakenAnArm(state, slot)) {
             state.contents.forecaster().learn(slot, seen.value(), seen.dateMillis(), seen.heardMillis());
         } else {
             state.contents.forecaster().observe(slot, seen.value(), seen.dateMillis());
@@ -377,7 +375,9 @@ final class Pushes {
 
     /** Call it once a charge has closed, and its arm is known. */
     static void showIfDue(ShardState state, int slot, long askedMillis) {
-        if (state.pushNumbers.isWaiting(slot) && !mayReport(state, slot) && !verifies(state, slot, askedMillis)) {
+        if (state.pushNumbers.isWaiting(slot)
+                && !OldRules.mayReport(state, slot)
+                && !verifies(state, slot, askedMillis)) {
             show(state, slot);
         }
     }
@@ -397,7 +397,7 @@ final class Pushes {
 
     private static long nextSeq(ShardState state, int slot) {
         SensorTable table = state.table;
-        long reserved = table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
+        long reserved = OldRules.reservedNumbers(state, slot);
         long seq = Math.max(Math.max(state.highestSeq(slot), table.seq(slot)), table.lastSeq(slot) + reserved) + 1;
         state.pushNumbers.setTaken(slot, seq - table.lastSeq(slot));
         return seq;
@@ -409,16 +409,8 @@ final class Pushes {
             return false;
         }
         OpenCharge open = state.openCharges.get(state.table.id(slot));
-        return mayReport(state, slot)
+        return OldRules.mayReport(state, slot)
                 || (open != null && Math.abs(nowMillis - open.getChargedAtMs()) < LONGEST_PROBE_MILLIS);
-    }
-
-    private static boolean mayReport(ShardState state, int slot) {
-        HeldArm arm = state.arms.get(slot);
-        return arm != null
-                && arm.state() == HeldArm.State.LIVE
-                && !state.table.has(slot, SensorTable.PAUSED)
-                && !hasPassedCharge(state, slot);
     }
 
     /** By the wall clock, which is enough to decide on waiting. */

@@ -7,7 +7,6 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
-import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
@@ -48,40 +47,8 @@ public final class Readings {
     static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.saferRules()) {
             state.replaced.around(state, slot, () -> takeAnswer(state, slot, close, charge));
-        } else if (close.getRules() > ReleasedReadings.LAST_RULES) {
-            PointReadings.learnAnswer(state, slot, close, charge);
         } else {
-            state.relearnt = true;
-            ReleasedReadings.learnAnswer(state, slot, close, charge);
-        }
-    }
-
-    /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
-    static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
-        if (state.saferRules()) {
-            return state.replaced.aroundGetting(state, slot, () -> takeReport(state, slot, report, heardMillis));
-        }
-        return report.getRules() > ReleasedReadings.LAST_RULES
-                ? PointReadings.learnReport(state, slot, report, heardMillis)
-                : ReleasedReadings.learnReport(state, slot, report, heardMillis);
-    }
-
-    /** Takes a report whose number is not the highest. If a push may have passed that, only its time shows whether it is new. */
-    static void learnPassedReport(ShardState state, int slot, Close report, long heardMillis) {
-        if (!state.saferRules()) {
-            PointReadings.learnPassedReport(state, slot, report, heardMillis);
-        } else if (Pushes.hasPassedCharge(state, slot) || report.getSeq() <= state.table.lastSeq(slot)) {
-            state.replaced.around(state, slot, () -> takePassedReport(state, slot, report, heardMillis));
-        }
-    }
-
-    private static void takePassedReport(ShardState state, int slot, Close report, long heardMillis) {
-        Observation reported = reportIn(state, slot, Source.MIXED, report, heardMillis);
-        Observation seen = ifUsable(state, slot, report, reported);
-        if (seen == null) {
-            takeIfImpossible(state, slot, report, reported, false);
-        } else {
-            takeAsPush(state, slot, seen, ReadingOrder.admit(state, slot, seen));
+            OldRules.learnAnswer(state, slot, close, charge);
         }
     }
 
@@ -143,45 +110,15 @@ public final class Readings {
     static void teach(ShardState state, int slot, Observation seen) {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
-        HeldArm arm = state.arms.get(slot);
-        // Silence has chosen the value of a sensor that was free to report. A read of a muted one is a fair sample.
-        if (arm != null && arm.wasWatched() && !(state.saferRules() && arm.isMuted(takenMillis))) {
+        if (OldRules.hasChosenSample(state, slot, takenMillis)) {
             state.contents.forecaster().observe(slot, value, takenMillis);
         } else {
             state.contents.forecaster().learn(slot, value, takenMillis, seen.heardMillis());
         }
     }
 
-    private static boolean takeReport(ShardState state, int slot, Close report, long heardMillis) {
-        Observation reported = reportIn(state, slot, Source.REPORTED, report, heardMillis);
-        Observation seen = ifUsable(state, slot, report, reported);
-        if (seen == null) {
-            takeIfImpossible(state, slot, report, reported, false);
-            miss(state.table, slot);
-            return false;
-        }
-        Order order = ReadingOrder.admit(state, slot, seen);
-        boolean news = ReadingOrder.isNews(state, slot, seen, order);
-        if (seen.isOutOfService() && order != Order.EARLIER) {
-            miss(state.table, slot);
-        }
-        if (seen.isOutOfService() || !(news || mayBeShown(state, slot, order))) {
-            return false;
-        }
-        long madeMillis = madeMillis(report, heardMillis);
-        // Its number has shown that it follows the last reading.
-        long takenMillis = order == Order.LATER
-                ? requireNonNull(state.newest.get(slot)).when().earliestMillis()
-                : Math.clamp(state.table.takenAtMillis(slot) + 1, seen.dateMillis(), madeMillis);
-        if (news) {
-            state.contents.forecaster().observe(slot, seen.value(), takenMillis);
-        }
-        ShownReadings.store(state, slot, seen.value(), report.getSeq(), takenMillis, 0);
-        return true;
-    }
-
-    /** For an answer or a report that can no longer be shown under its own number. */
-    private static void takeAsPush(ShardState state, int slot, Observation seen, Order order) {
+    /** For an answer that can no longer be shown under its own number. */
+    static void takeAsPush(ShardState state, int slot, Observation seen, Order order) {
         if (!seen.isOutOfService() && ReadingOrder.isNews(state, slot, seen, order)) {
             Pushes.learn(state, slot, seen, Pushes.Use.SETS_VALUE);
         }
@@ -191,20 +128,15 @@ public final class Readings {
      * Whether a value that follows the shown reading may take its place, though it is no news. That keeps its arm alive while the
      * forecast rests on a later push or history.
      */
-    private static boolean mayBeShown(ShardState state, int slot, Order order) {
+    static boolean mayBeShown(ShardState state, int slot, Order order) {
         return order == Order.ALIKE
                 || (order == Order.EARLIER
                         && !state.table.has(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED)
                         && state.contents.forecaster().lastReadMillis(slot) > state.table.takenAtMillis(slot));
     }
 
-    /** When a report was most likely made. */
-    static long madeMillis(Close report, long heardMillis) {
-        return heardMillis - report.getAgeMs();
-    }
-
     /** A contact has brought no value. */
-    private static void miss(SensorTable table, int slot) {
+    static void miss(SensorTable table, int slot) {
         table.setMisses(slot, table.misses(slot) + 1);
     }
 
@@ -224,23 +156,11 @@ public final class Readings {
                 latestKnownMillis(state, slot, heardMillis));
     }
 
-    /** No probe times a report's journey, so its date allows for the slowest radio. */
-    private static Observation reportIn(ShardState state, int slot, Source source, Close report, long heardMillis) {
-        long madeMillis = madeMillis(report, heardMillis);
-        long dateMillis = madeMillis - SLOWEST_RADIO_MILLIS - Integer.toUnsignedLong(report.getDoubtMs());
-        return observation(
-                source,
-                report,
-                byAnyClock(state, dateMillis, madeMillis),
-                dateMillis,
-                latestKnownMillis(state, slot, heardMillis));
-    }
-
     /**
      * The leader, the other servers or the gateways may have the time that pushes are dated by, so the interval covers all. A greater
      * difference than a push's time may be off is left to {@link ReadingOrder}.
      */
-    private static TimeInterval byAnyClock(ShardState state, long earliestMillis, long latestMillis) {
+    static TimeInterval byAnyClock(ShardState state, long earliestMillis, long latestMillis) {
         ClockError error = state.time.getClockError();
         long leadMillis =
                 Math.abs(error.getGatewaysAheadMs()) <= EvidenceAge.SKEW_MILLIS ? error.getGatewaysAheadMs() : 0;
@@ -251,7 +171,7 @@ public final class Readings {
     }
 
     /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */
-    private static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
+    static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
         return Math.max(Math.max(heardMillis, state.time.getWallMs()), state.uplinks.lastMillis(slot));
     }
 

@@ -67,7 +67,7 @@ final class Registrar {
 
     List<RowResult> place(Place command) {
         return published(command.getRowsList().stream()
-                .map(row -> place(state.hasArms() ? row : RetiredArms.converted(row), command))
+                .map(row -> place(state.hasArms() ? row : OldRules.withoutArms(row), command))
                 .toList());
     }
 
@@ -170,7 +170,7 @@ final class Registrar {
         ImpossibleValues.forgetOverCapacity(state, table.slotOf(row.getId()));
         if (!row.getReports()) {
             table.setFlag(table.slotOf(row.getId()), SensorTable.UNARMABLE | SensorTable.OFFENDER, false);
-            ArmBudgets.forgetEndedArm(state, table.slotOf(row.getId()));
+            OldRules.forgetEndedArm(state, table.slotOf(row.getId()));
         }
         if (row.getOutOfService()) {
             state.unvouch(table.slotOf(row.getId()));
@@ -219,7 +219,7 @@ final class Registrar {
         if (!state.hasArms() && row.hasOwed()) {
             ReadCaps.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
         } else if (state.saferRules() && row.hasOwed()) {
-            LostLedgers.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
+            OldRules.inherit(state, table.slotOf(row.getId()), row.getOwed(), change);
         }
         if (row.getClearsReadCap()) {
             ReadCaps.clear(state, table.slotOf(row.getId()), change);
@@ -251,7 +251,7 @@ final class Registrar {
             arriving.getCarriedBuilder().getOpenChargeBuilder().clearTickMs();
         }
         int slot = state.install(row.getCarried().hasOpenCharge() ? arriving.build() : row, change, 0);
-        ArmBudgets.forgetEndedArm(state, slot);
+        OldRules.forgetEndedArm(state, slot);
         if (row.getCarried().getLedgerLost()) {
             state.loseLedger(slot, row.getCarried().getDebtMs(), change);
         } else if (row.getCarried().getDebtMs() > 0) {

@@ -15,7 +15,7 @@ import org.harbinger.protocol.Radio;
  * Turns all that releases up to 0.4.0 recorded of a sensor's arms into its {@linkplain ReadCaps read cap}, which is the rate of
  * reads that 0.4.0 allowed it. A shard does so at its first entry of cluster version 10, and for every older row that arrives later.
  */
-public final class RetiredArms {
+final class RetiredArms {
     private static final int FLAGS =
             SensorTable.REPORTS | SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
 
@@ -46,7 +46,7 @@ public final class RetiredArms {
     }
 
     /** The same row with no word of arms. One that has none is returned as it is. */
-    public static Registration converted(Registration row) {
+    static Registration converted(Registration row) {
         if (!row.getReports()
                 && !row.getCarried().hasReporting()
                 && !row.getOwed().hasReporting()) {
@@ -63,7 +63,7 @@ public final class RetiredArms {
     }
 
     /** The cap and the debt of a sensor, for what an older backup shows of it. That names an origin only where it may hold an arm. */
-    public static Carried owed(Registration row, Carried saved, boolean historyLost) {
+    static Carried owed(Registration row, Carried saved, boolean historyLost) {
         Carried.Builder old = saved.toBuilder();
         old.getReportingBuilder().setMayHoldArm(saved.getReporting().hasOrigin());
         return Carried.newBuilder()

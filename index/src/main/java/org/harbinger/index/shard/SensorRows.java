@@ -109,9 +109,7 @@ record SensorRows(
         if (locationEpochs.has(slot)) {
             carried.setStay(locationEpochs.get(slot));
         }
-        if (ArmRows.hasAnythingToStore(table, arms, slot)) {
-            carried.setReporting(ArmRows.read(table, arms, slot));
-        }
+        OldRules.saveArms(table, arms, slot, carried);
         if (withModel) {
             carried.setModel(UnsafeByteOperations.unsafeWrap(models.apply(slot)));
         }

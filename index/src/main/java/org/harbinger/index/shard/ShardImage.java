@@ -147,7 +147,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
         fences.forEach(fence -> state.fences.put(fence.getId(), fence));
         for (StoredSensor row : rows) {
             int slot = state.install(
-                    ReleasedReadings.registrationOf(row), row.getPlacedChange(), Math.max(0, row.getSentTickMs()));
+                    OldRules.registrationOf(row), row.getPlacedChange(), Math.max(0, row.getSentTickMs()));
             if (row.getRemovedChange() != 0) {
                 state.retire(slot, row.getRemovedChange());
             } else {

@@ -11,7 +11,6 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.arm.Arms;
-import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.forecast.LearningRules;
@@ -166,7 +165,7 @@ public final class ShardState {
     /** The part of a sensor's budget that is for reads. */
     public int readsPerHour(int slot) {
         return hasArms()
-                ? ArmBudgets.readsPerHour(this, slot)
+                ? OldRules.readsPerHour(this, slot)
                 : ReadCaps.readsPerHour(
                         table.readsPerHour(slot), !table.device(slot).isEmpty(), readCap(slot));
     }
@@ -223,7 +222,7 @@ public final class ShardState {
 
     private void takeRulesOfVersion10() {
         rulesVersion = ClusterVersion.RELEASE_0_5.number();
-        RetiredArms.retire(this);
+        OldRules.retireArms(this);
         IntStream.range(0, table.slots())
                 .filter(table::isLive)
                 .forEach(slot -> ReadingOrder.withholdIfDisputed(this, slot));
@@ -236,7 +235,7 @@ public final class ShardState {
         IntStream.range(0, table.slots()).filter(table::isLive).forEach(this::inferOrder);
         Restatements.noteEarlierPushes(this);
         UnrecordedMoves.note(this);
-        UnseenArms.assumeForEarlierLosses(this);
+        OldRules.allowForEarlierLosses(this);
     }
 
     private LearningRules learningRules() {
@@ -300,7 +299,7 @@ public final class ShardState {
             }
         }
         locationEpochs.set(slot, carried.getStay());
-        ArmRows.write(carried.getReporting(), table, arms, slot);
+        OldRules.loadArms(this, slot, carried);
         followGateway(slot);
         contents.forecaster().add(slot);
         if (sameKind && !carried.getModel().isEmpty()) {
@@ -363,7 +362,7 @@ public final class ShardState {
     void forgetReadings(int slot) {
         table.setReading(slot, Double.NaN, 0, 0, 0);
         unvouch(slot);
-        arms.set(slot, null);
+        OldRules.forgetArm(this, slot);
         keepOnlyHabits(slot);
     }
 
@@ -381,8 +380,7 @@ public final class ShardState {
 
     /** Stops taking a sensor's silence as evidence, back to its last observation. */
     void distrustArm(int slot) {
-        HeldArm arm = arms.get(slot);
-        arms.set(slot, arm == null ? null : arm.ended(arm.wordMillis()));
+        OldRules.distrustArm(this, slot);
     }
 
     /** Assumes the worst of a sensor whose past is not known: that it is armed if it can be, and has spent everything. */
@@ -390,7 +388,7 @@ public final class ShardState {
         if (table.has(slot, SensorTable.REPORTS)) {
             table.setFlag(slot, SensorTable.REPORTING, true);
         }
-        arms.set(slot, null);
+        OldRules.forgetArm(this, slot);
         owe(slot, Math.max(leastDebtMillis, Ledger.spentMillis(readsPerHour(slot))), afterChange);
     }
 

@@ -13,9 +13,9 @@ import org.harbinger.index.shard.wire.Reporting;
  * Allows for one arm that any gateway may have sent in a history which this cluster lacks: the entries that a forced recovery lost,
  * or the life of another cluster. Nothing can find or cancel such an arm, so its last report is kept back from the reads for good.
  */
-public final class UnseenArms {
+final class UnseenArms {
     /** What a registration owes if part of its sensor's history may be lost. */
-    public static final Carried OWED = Carried.newBuilder()
+    static final Carried OWED = Carried.newBuilder()
             .setReporting(Reporting.newBuilder().setUnseenArm(UnseenArm.POSSIBLE.ordinal()))
             .build();
 

@@ -72,7 +72,7 @@ class HistoryAndSampleTest {
     void anOlderReportLeavesTheModelAsItIs() {
         byte[] uploaded = forecaster.exportModel(0);
 
-        assertThat(Readings.learnReport(state, 0, sample(300_000).build(), END_MILLIS + 1_000))
+        assertThat(ReportReadings.learnReport(state, 0, sample(300_000).build(), END_MILLIS + 1_000))
                 .isTrue();
 
         assertThat(forecaster.exportModel(0)).isEqualTo(uploaded);

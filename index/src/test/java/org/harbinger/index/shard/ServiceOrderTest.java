@@ -358,7 +358,7 @@ class ServiceOrderTest {
                 .setHeardAtMs(nowMillis + radioMillis)
                 .build();
         if (reported) {
-            Readings.learnReport(state, slot(), close, nowMillis);
+            ReportReadings.learnReport(state, slot(), close, nowMillis);
         } else {
             Readings.learnAnswer(
                     state,

@@ -76,6 +76,27 @@ class ArchitectureTest {
         slices().matching("org.harbinger.index.(*)").should().beFreeOfCycles().check(CLASSES);
     }
 
+    /** {@code ShardState} only holds and copies the {@code Arms}. */
+    @Test
+    void theRulesOfEarlierReleasesAreEnteredOnlyByTheirDoors() {
+        String old =
+                "org\\.harbinger\\.(core\\.arm\\.\\w+|index\\.shard\\.(ArmBudgets|Arming|ArmRows|UnseenArms|RetiredArms"
+                        + "|ReportReadings|PointReadings|PointOrder|ReleasedReadings))(\\$.*)?";
+        String doors = "org\\.harbinger\\.index\\.shard\\.(OldRules|ArmLiabilities)";
+        noClasses()
+                .that()
+                .haveNameNotMatching(old + "|" + doors)
+                .should()
+                .accessTargetWhere(describe(
+                        "belongs to the old rules",
+                        access -> access.getTargetOwner().getName().matches(old)
+                                && !(access.getOriginOwner().getSimpleName().equals("ShardState")
+                                        && access.getTargetOwner()
+                                                .getSimpleName()
+                                                .equals("Arms"))))
+                .check(CLASSES);
+    }
+
     @Test
     void simulatedCodeReadsNoRealClockAndStartsNoThread() {
         noClasses()
