@@ -49,6 +49,7 @@ public final class HeapBudget {
         for (Group group : groups) {
             bytes += group.status().tailBytes() + stateBytes(group);
             if (group.machine() instanceof ShardMachine shard) {
+                bytes += shard.replaced().heapBytes();
                 largestShard = Math.max(largestShard, shard.heapBytes());
             }
         }

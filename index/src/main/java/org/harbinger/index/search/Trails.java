@@ -7,6 +7,7 @@ import java.util.Map;
 import org.harbinger.api.Label;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
+import org.harbinger.core.geo.Cells;
 import org.harbinger.core.geo.Shape;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.index.search.wire.PastRow;
@@ -36,7 +37,8 @@ final class Trails {
         this.limitMillis = limitMillis;
     }
 
-    Trail.Builder of(ReplacedReadings.Since since) {
+    /** The shard ends at {@code toCell}. What it noted from there on has been split off since. */
+    Trail.Builder of(ReplacedReadings.Since since, long toCell) {
         Trail.Builder trail =
                 Trail.newBuilder().setIsWhole(since.isWhole()).setLacksUnnumbered(since.lacksUnnumbered());
         if (since.replaced().isEmpty()) {
@@ -51,10 +53,15 @@ final class Trails {
             }
         }
         // In a whole trail, the first row is what the watch has been sent already. Most sensors have no other.
+        // For a sensor that has been split off, that row shows that nothing is missing before its new shard's trail.
         bySensor.values().stream()
-                .filter(sensor -> !since.isWhole() || sensor.getRowsCount() > 1)
+                .filter(sensor -> !since.isWhole() || sensor.getRowsCount() > 1 || cellOf(sensor) >= toCell)
                 .forEach(trail::addSensors);
         return trail;
+    }
+
+    private static long cellOf(SensorTrail.Builder sensor) {
+        return Cells.of(sensor.getRows(0).getLat(), sensor.getRows(0).getLon());
     }
 
     /** Only the watch knows which label it gave the first row, so the second is always added. */

@@ -15,8 +15,10 @@ import org.harbinger.core.table.SensorTable;
  * <p>journal/watching-every-reading.md has the designs that this was weighed against.
  */
 public final class ReplacedReadings {
-    /** About a megabyte. */
     static final int MOST_KEPT = 8_192;
+
+    /** One that is kept, apart from the letters of its id. */
+    private static final long REPLACED_BYTES = 128;
 
     /** A watch that has not searched for this long has been told that it is blind. */
     private static final long KEPT_NANOS = 15_000_000_000L;
@@ -45,21 +47,29 @@ public final class ReplacedReadings {
      * What was replaced after some entry, oldest first.
      *
      * @param isWhole false if some of it is no longer kept, or this replica never applied it
-     * @param lacksUnnumbered whether something that has no number was dropped, which no gap in a sensor's numbers would show
+     * @param lacksUnnumbered whether something that has no number may be missing, which no gap in a sensor's numbers would show
      */
     public record Since(List<Replaced> replaced, boolean isWhole, boolean lacksUnnumbered) {}
 
     private final Deque<Replaced> kept = new ArrayDeque<>();
     private long wholeAfterEntry = Long.MAX_VALUE;
+    private long appliedAfterEntry = Long.MAX_VALUE;
     private long unnumberedDroppedThrough;
+    private long idBytes;
     private long entry;
     private long nowNanos;
 
     /** Call it before an entry is applied. */
     synchronized void begin(long nextEntry, long nanos) {
         wholeAfterEntry = Math.min(wholeAfterEntry, nextEntry - 1);
+        appliedAfterEntry = Math.min(appliedAfterEntry, nextEntry - 1);
         entry = nextEntry;
         nowNanos = nanos;
+        dropExpired(nanos);
+    }
+
+    /** A quiet shard has no entries, so housekeeping calls it too. */
+    synchronized void dropExpired(long nanos) {
         while (!kept.isEmpty() && nanos - kept.getFirst().appliedNanos > KEPT_NANOS) {
             dropOldest();
         }
@@ -68,7 +78,13 @@ public final class ReplacedReadings {
     /** Call it when a snapshot takes the place of entries. */
     synchronized void skippedEntries() {
         kept.clear();
+        idBytes = 0;
         wholeAfterEntry = Long.MAX_VALUE;
+        appliedAfterEntry = Long.MAX_VALUE;
+    }
+
+    public synchronized long heapBytes() {
+        return kept.size() * REPLACED_BYTES + idBytes;
     }
 
     /** Runs what may give a sensor a newer reading. It is noted first, so whoever sees the new one finds the old one here. */
@@ -109,11 +125,12 @@ public final class ReplacedReadings {
 
     private synchronized void add(Replaced replaced) {
         kept.addLast(replaced);
+        idBytes += replaced.idUtf8.length;
     }
 
     private synchronized void settle(boolean wasReplaced) {
         if (!wasReplaced) {
-            kept.removeLast();
+            idBytes -= kept.removeLast().idUtf8.length;
         } else if (kept.size() > MOST_KEPT) {
             dropOldest();
         }
@@ -121,6 +138,7 @@ public final class ReplacedReadings {
 
     private void dropOldest() {
         Replaced dropped = kept.removeFirst();
+        idBytes -= dropped.idUtf8.length;
         wholeAfterEntry = dropped.entry;
         // A sensor's first reading replaces nothing.
         if (!dropped.isShown && (dropped.seq != 0 || dropped.saidMillis != Long.MIN_VALUE)) {
@@ -138,9 +156,10 @@ public final class ReplacedReadings {
             found.add(replaced);
         }
         boolean isWhole = wholeAfterEntry <= afterEntry || lastApplied == afterEntry;
+        boolean missedEntries = appliedAfterEntry > afterEntry && lastApplied > afterEntry;
         return new Since(
                 found.reversed(),
                 isWhole && afterEntry > 0 && lastApplied > 0,
-                afterEntry > 0 && unnumberedDroppedThrough > afterEntry);
+                afterEntry > 0 && (missedEntries || unnumberedDroppedThrough > afterEntry));
     }
 }

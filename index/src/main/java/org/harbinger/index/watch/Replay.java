@@ -57,9 +57,9 @@ final class Replay {
                 trails.stream().filter(trail -> !trail.getIsWhole()).toList();
         for (int row = 0; row < found.size(); row++) {
             List<SensorTrail> own = byId.getOrDefault(UnsafeByteOperations.unsafeWrap(found.idUtf8(row)), List.of());
-            boolean isWhole = !isInAny(partial, row);
-            if (!own.isEmpty() || !isWhole) {
-                follow(row, own, isWhole);
+            Trail lacking = trailAround(partial, row);
+            if (!own.isEmpty() || lacking != null) {
+                follow(row, own, lacking);
             }
         }
     }
@@ -80,37 +80,47 @@ final class Replay {
         return IntStream.range(0, rows.size()).anyMatch(row -> watch.contains(rows.lat(row), rows.lon(row)));
     }
 
-    private boolean isInAny(List<Trail> trails, int row) {
+    private @Nullable Trail trailAround(List<Trail> trails, int row) {
         long cell = trails.isEmpty() ? 0 : Cells.of(found.lat(row), found.lon(row));
-        return trails.stream().anyMatch(trail -> trail.getFromCell() <= cell && cell < trail.getToCell());
+        return trails.stream()
+                .filter(trail -> trail.getFromCell() <= cell && cell < trail.getToCell())
+                .findFirst()
+                .orElse(null);
     }
 
-    private void follow(int row, List<SensorTrail> own, boolean isWhole) {
+    /** {@code partial} is the trail of the sensor's shard, unless that is whole. */
+    private void follow(int row, List<SensorTrail> own, @Nullable Trail partial) {
         KnownRows.Sent sent = known.sent(found, row);
         long sentSeq = sent == null ? 0 : sent.highestSeq();
         Label label = sent == null ? null : sent.label();
+        long replayedSeq = sentSeq;
         long oldestSeq = found.seq(row);
+        boolean maySkip = own.stream().anyMatch(SensorTrail::getIsCut);
         int step = 0;
         // A partial trail may begin before the last search, so only a number that was sent shows where to pick it up.
-        for (SensorTrail trail : isWhole || sentSeq > 0 ? own : List.<SensorTrail>of()) {
+        for (SensorTrail trail : partial == null || sentSeq > 0 ? own : List.<SensorTrail>of()) {
             oldestSeq = Math.min(oldestSeq, trail.getRows(0).getSeq());
             for (int i = 0; i < trail.getRowsCount(); i++) {
                 PastRow past = trail.getRows(i);
-                // With no number, only its place in a whole trail shows that a row is new.
-                boolean isNew =
-                        past.getSeq() > sentSeq || (past.getSeq() == sentSeq && !past.getIsShown() && isWhole && i > 0);
                 // The row that was found may be older, or hide a reading that is being saved. The next search brings
                 // this again.
-                boolean isPast = past.getSeq() <= found.seq(row);
-                if (isNew && isPast && isHere(row, past) && isNews(past, label)) {
+                boolean isBetween = replayedSeq <= past.getSeq() && past.getSeq() <= found.seq(row);
+                if (!isBetween || !isHere(row, past) || !isNews(past, label)) {
+                    continue;
+                }
+                // With no number of its own, only its place in a whole trail shows that a row is new.
+                if (past.getSeq() > sentSeq || (!past.getIsShown() && partial == null && i > 0)) {
                     addToStep(step++, row, past);
                     label = LABELS[past.getLabel()];
-                    sentSeq = past.getSeq();
+                    replayedSeq = past.getSeq();
+                } else if (!past.getIsShown() && partial != null) {
+                    maySkip = true;
                 }
             }
         }
-        boolean hasGap = !isWhole && sent != null && oldestSeq > sent.highestSeq() + 1;
-        if (hasGap || own.stream().anyMatch(SensorTrail::getIsCut)) {
+        // Before a shard's first trail, something with no number may have come between two numbers in a row.
+        boolean hasGap = partial != null && sent != null && oldestSeq > sentSeq + (partial.getIsFirst() ? 0 : 1);
+        if (hasGap || maySkip) {
             skipped.add(new Area.Point(found.lat(row), found.lon(row)));
         }
     }
@@ -120,10 +130,14 @@ final class Replay {
         return past.getLat() == found.lat(row) && past.getLon() == found.lon(row);
     }
 
-    /** A reading in the range is worth an event even if it is too old to take the label of a match. */
+    /** A reading that is too old for a sure label, or is asked about a later time, is news only by its side of the range's edge. */
     private static boolean isNews(PastRow past, @Nullable Label sent) {
         Label label = LABELS[past.getLabel()];
-        return label != sent || (label == Label.UNCHECKED && past.getInRange());
+        if (label == Label.UNCHECKED && past.getInRange()) {
+            return sent != Label.PREDICTED_MATCH;
+        }
+        boolean staysOut = sent == Label.REJECTED && past.getAgeS() != Rows.NO_AGE && !past.getInRange();
+        return label != sent && !staysOut;
     }
 
     private void addToStep(int step, int row, PastRow past) {

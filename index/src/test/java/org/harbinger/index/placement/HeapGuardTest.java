@@ -11,6 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
+import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.Futures;
@@ -48,6 +49,28 @@ class HeapGuardTest {
                         .thenCompose(_ -> seconds(20)));
 
         assertThat(1_000L * batches * BATCH).isBetween(ROOM_BYTES / 10, ROOM_BYTES / COPIES);
+    }
+
+    @Test
+    void shouldCountTheReadingsThatAreKeptForWatches() {
+        Sensor dock = TestCluster.sensor("d".repeat(128), random).withDevice("", 0);
+        cluster.await(cluster.registry().put(dock));
+        restart(cluster, "s0", HEAP_BYTES / 3);
+        cluster.settle();
+        long startMillis = cluster.sim.nowMillis() - 9_000;
+
+        cluster.await(cluster.registry()
+                .push(
+                        IntStream.range(0, 9_000)
+                                .mapToObj(n -> PushedReading.of(dock.id(), n % 20, startMillis + n))
+                                .toList(),
+                        ""));
+        cluster.runSeconds(3);
+
+        assertThat(cluster.refusal(cluster.registry().put(TestCluster.sensor("new", random))))
+                .hasMessageContaining("heap of s0");
+        cluster.runSeconds(20);
+        cluster.await(cluster.registry().put(TestCluster.sensor("new", random)));
     }
 
     @Test

@@ -64,6 +64,19 @@ class ReplacedReadingsTest {
         assertThat(replaced.since(1, entry).isWhole()).isFalse();
     }
 
+    @Test
+    void entriesThatCameInASnapshotMayHaveHeldAnything() {
+        push(1, 0);
+        replaced.skippedEntries();
+        entry = 5;
+
+        assertThat(replaced.since(1, entry).lacksUnnumbered()).isTrue();
+        assertThat(replaced.since(5, entry).lacksUnnumbered()).isFalse();
+        push(2, 0);
+        assertThat(replaced.since(1, entry).lacksUnnumbered()).isTrue();
+        assertThat(replaced.since(5, entry).lacksUnnumbered()).isFalse();
+    }
+
     private void push(double value, long nanos) {
         replaced.begin(++entry, nanos);
         dock.nowMillis += 10;

@@ -6,10 +6,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.harbinger.api.Area;
 import org.harbinger.api.Label;
+import org.harbinger.api.LaterTime;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
 import org.harbinger.api.Rows;
@@ -106,6 +108,42 @@ class BriefChangesTest {
         assertThat(watch.words).containsOnly("yes 20", "no");
     }
 
+    /** It takes no number, so no gap shows that it is missing. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aClosureJustBeforeASplitIsShownOrSaidToBeSkipped(int seed) {
+        throughSplits(
+                seed, 100, new double[] {CLOSED, 20}, words -> assertThat(words).containsAnyOf("no", "skipped"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void oneReadingJustBeforeASplitRaisesNoAlarmWhileBothHalvesAreWatched(int seed) {
+        throughSplits(
+                seed, 50_000, new double[] {20}, words -> assertThat(words).containsOnly("yes 20"));
+    }
+
+    private void throughSplits(int seed, double radiusMeters, double[] upload, Consumer<List<String>> check) {
+        start(new TestCluster(seed, 3));
+        push(20);
+        Heard watch = new Heard("s1", HERE.withArea(new Area.Circle(51.5, -0.12, radiusMeters)));
+        Random random = new Random(seed);
+        for (int round = 0; round < 100; round++) {
+            int first = 3 * round;
+            cluster.await(cluster.registry()
+                    .putAll(IntStream.range(first, first + 3)
+                            .mapToObj(n -> TestCluster.sensor("n" + n, random).withDevice("", 0))
+                            .toList()));
+            takenMillis = cluster.sim.nowMillis() - 100;
+            push(upload);
+            cluster.sim.runFor(Duration.ofMillis(610));
+
+            check.accept(watch.words);
+            watch.words.clear();
+        }
+        assertThat(cluster.node().topology().shardsOf(TestCluster.KIND)).hasSizeGreaterThan(4);
+    }
+
     @Test
     void aBriefClosureAndABriefFaultAreShown() {
         start(new TestCluster(1, 1));
@@ -129,6 +167,21 @@ class BriefChangesTest {
         cluster.runSeconds(1);
 
         assertThat(watch.words).containsExactly("maybe 20", "no");
+    }
+
+    /** Apps alert on every candidate, and such a watch calls every replaced reading unchecked. */
+    @Test
+    void aWatchOfALaterTimeIsShownOnlyTheReadingsThatCrossed() {
+        start(new TestCluster(1, 1));
+        Query soon = HERE.withThresholds(0.6, 0.4).withLater(LaterTime.in(Duration.ofSeconds(10)));
+        Heard watch = new Heard("s0", soon);
+
+        for (double[] upload : new double[][] {{1, 0}, {20, 0}, {20}, {21, 20}, {0, 20}}) {
+            push(upload);
+            cluster.runSeconds(1);
+        }
+
+        assertThat(watch.words).containsExactly("no", "maybe 20", "no", "yes 20", "yes 20", "maybe 0", "yes 20");
     }
 
     @Test

@@ -142,28 +142,26 @@ final class BriefChanges {
         lines.add(lineOf(gauge.id(), random.nextBoolean() ? Word.HIGH : Word.LOW, lines.size()));
         List<App> watching =
                 apps.stream().filter(app -> app.labels.containsKey(gauge.id())).toList();
-        watching.forEach(app -> app.labels.computeIfPresent(
-                gauge.id(), (_, heard) -> new ArrayList<>(List.of(heard.getLast()))));
+        watching.forEach(app ->
+                app.labels.computeIfPresent(gauge.id(), (_, heard) -> new ArrayList<>(List.of(heard.getLast()))));
         long sentNanos = simulation.nowNanos();
         if (gauges < MOST_GAUGES && random.nextInt(10) == 0) {
             var _ = register(gauge(gauges++));
         }
-        return replay.client()
-                .call(node -> node.registry().push(lines, ""))
-                .thenCompose(result -> {
-                    if (!result.refused().isEmpty()) {
-                        return register(gauge).thenRun(() -> {}); // It is new, or a disaster has lost it.
-                    }
-                    CompletableFuture<Void> done = new CompletableFuture<>();
-                    simulation.after(UNTIL_JUDGED, () -> {
-                        watching.stream()
-                                .filter(app -> savedAll(result, words) && apps.contains(app))
-                                .filter(app -> app.completeSinceNanos < sentNanos)
-                                .forEach(app -> judge(gauge.id(), words, app.labels.getOrDefault(gauge.id(), List.of())));
-                        done.complete(null);
-                    });
-                    return done;
-                });
+        return replay.client().call(node -> node.registry().push(lines, "")).thenCompose(result -> {
+            if (!result.refused().isEmpty()) {
+                return register(gauge).thenRun(() -> {}); // It is new, or a disaster has lost it.
+            }
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            simulation.after(UNTIL_JUDGED, () -> {
+                watching.stream()
+                        .filter(app -> savedAll(result, words) && apps.contains(app))
+                        .filter(app -> app.completeSinceNanos < sentNanos)
+                        .forEach(app -> judge(gauge.id(), words, app.labels.getOrDefault(gauge.id(), List.of())));
+                done.complete(null);
+            });
+            return done;
+        });
     }
 
     private static boolean savedAll(BulkResult result, List<Word> words) {
