@@ -20,8 +20,11 @@ public final class OldReplicas {
             ByteArrayOutputStream saved = new ByteArrayOutputStream();
             shard.snapshot().writeTo(saved);
             ShardImage image = ShardImage.read(new ByteArrayInputStream(saved.toByteArray()));
-            var header =
-                    image.header().toBuilder().clearCompared().clearFenceRows().addAllFences(image.fences());
+            var header = image.header().toBuilder()
+                    .clearRulesVersion()
+                    .clearCompared()
+                    .clearFenceRows()
+                    .addAllFences(image.fences());
             shard.restore(new ShardImage(header.build(), image.rows(), List.of())
                     .toBytes()
                     .newInput());
