@@ -14,7 +14,7 @@ sensors alone.
 
 import time
 
-from restores import CONTROL, DOCK, Lone, load, reading, run, search, verdict
+from restores import CONTROL, DOCK, Lone, give_up, load, reading, run, search, verdict
 
 THERE = {**DOCK, "lat": 51.55}
 
@@ -30,6 +30,8 @@ with Lone() as rig:
         rig.must("PUT", "/v1/sensors/d", THERE)
     run(rig, "restore", "b.gz", "--old-cluster-stopped")
     rig.must("PUT", "/v1/sensors/d", THERE)
-    print("Its repeat:", rig.must("POST", "/v1/readings", push))  # It may be refused, as from before the move.
+    refused = rig.must("POST", "/v1/readings", push)["refused"]
+    if any("last move" not in line["detail"] for line in refused):
+        give_up("/v1/readings", refused)
     row = search(rig)["d"]
     verdict([f"the dock is {row}, on a count from 5 km away"] if row[2] == 12 else [])

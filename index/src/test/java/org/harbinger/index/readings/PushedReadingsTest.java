@@ -206,6 +206,19 @@ class PushedReadingsTest {
     }
 
     @Test
+    void butOneThatIsRegisteredAsOutOfServiceStaysRejected() {
+        cluster.await(cluster.registry()
+                .put(new Sensor("d", TestCluster.KIND, "north", 51.5, -0.12, "", 0, 0, false, true, false, Map.of())));
+        long millis = cluster.sim.nowMillis();
+
+        cluster.await(cluster.registry()
+                .push(List.of(PushedReading.of("d", 20, millis - 1_000), PushedReading.of("d", 255, millis)), ""));
+
+        assertThat(cluster.search("s0", TestCluster.everything()).rows().label(0))
+                .isEqualTo(Label.REJECTED);
+    }
+
+    @Test
     void aSensorThatPushesAllTheTimeCanStillBeVerifiedAndItsContactsListed() {
         Sensor dock = Sensor.of("d", TestCluster.KIND, "north", 51.5, -0.12);
         cluster.await(cluster.registry().put(dock));

@@ -302,6 +302,17 @@ class GatewayAsWitnessTest {
         assertThat(value()).isEqualTo(12);
     }
 
+    @Test
+    void shouldDisputeOneThatFollowsThePushOnlyByTheServersTime() {
+        startWithAllGatewaysOff(-300_000);
+        push(DOCK, 0, cluster.sim.nowMillis() - 120_000);
+        cluster.reply = Reply.aged(12, 1_000);
+
+        cluster.demand(DOCK);
+
+        assertThat(rowOf(DOCK).probability(0)).isNaN();
+    }
+
     /** Those of 0.3.0 give none. */
     @Test
     void shouldForgetALeadOnceTheGatewaysGiveNoTime() {
