@@ -37,10 +37,10 @@ A replayed reading is safe only if it was still the newest at some moment after 
 
 ## Cost
 
-- Each push, answer and report allocates a note on every replica. A shard keeps up to 8,192, about a megabyte, which the heap guard does not count. They are dropped at the first entry after 15 s. The CPU was not measured.
+- Each push, answer and report allocates a note on every replica. A shard keeps up to 8,192, one to two megabytes, which the heap guard counts. They are dropped after 15 s. The CPU was not measured.
 - A watch keeps 8 more bytes for each sensor, its highest `seq`.
 - A replaced reading that was near the edge, and would have been `unchecked`, is labelled by its side.
-- A closure, a dispute or a waiting push has no number. If it falls between the trails of two shards or replicas, nothing shows the gap. A replicated count of each sensor's changes would, at the price of a new stored field.
+- A closure, a dispute or a waiting push has no number. So the watch [says `skipped`](checking-readings-and-watches.md) wherever one may have been lost, and sometimes when none was. A replicated count of each sensor's changes would be exact, at the price of a new stored field.
 - A shard that release 0.4.0 answers for has no trail, so during an upgrade a gap in the numbers is reported as skipped.
 
 ## Tests

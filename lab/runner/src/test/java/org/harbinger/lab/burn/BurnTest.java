@@ -32,6 +32,11 @@ class BurnTest {
     }
 
     @Test
+    void aSeedWithWatchesOfPushingSensorsPasses() {
+        assertThat(Burn.run(17_000_003, _ -> {}).failures()).isEmpty();
+    }
+
+    @Test
     void aSeedWithWatchesPasses() {
         assertThat(Burn.run(19_000_000, _ -> {}).failures()).isEmpty();
     }
