@@ -35,6 +35,7 @@ import org.harbinger.gateway.gbfs.FeedException;
 import org.harbinger.gateway.gbfs.FeedFollower;
 import org.harbinger.gateway.gbfs.StationRegistrar;
 import org.harbinger.gateway.push.Uploader;
+import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.runtime.RealHost;
 import org.harbinger.wire.SensorState;
 import org.junit.jupiter.api.AfterEach;
@@ -43,7 +44,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows a feed on a real HTTP server into a real cluster. */
 @Timeout(120)
@@ -308,7 +308,7 @@ class GbfsFeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A key cannot list its gateway's sensors", withExceptions = AssertionError.class)
+    @KnownBug(value = "A key cannot list its gateway's sensors", failsWith = "but was: PREDICTED_MATCH")
     void aStationThatLeftWhileAGatewayWithOnlyAKeyWasDownIsUnchecked() throws Exception {
         publishStations("station_information", 86_400, place(1, ""));
         publishStations("station_status", 60, status(1, 8, true, feedSeconds - 60));
