@@ -24,6 +24,15 @@ Each fault got a test that failed before its fix.
 The first is the work of two fixes that were each right alone. The exemption now also needs `"out_of_service": false`, which a feed sends with each count and the bridge never does.
 Dropping the bridge's `as_of` instead would have lost the doubt that a late uplink needs.
 
+### A held-up message beside one with no time
+
+`bridge_repeat_undoes_undated.py` failed once in two runs: a broken dock matched. A message with no time is dated by the last ping, up to a second early. So a value that was taken just before it, and was held up, had the later date.
+The script tries one point between two pings, so we tried 40, with `bridge_held_value_undoes_fault.py`. On 0.4.0 none of the docks matched, with the first fixes 20 and 32 did in two runs, and now none does.
+
+The bridge now remembers when such a message arrived. A held-up message that was taken between its date and its arrival leaves the sensor unchecked. It keeps the last 200,000 sensors, where it kept the last 10 s.
+That costs about 30 MB, and 38 of the 40 were unchecked where 0.4.0 rightly rejected 20. A bridge that has restarted in between has forgotten, and a push from another source is not seen at all.
+The whole cure is a push that carries both ends of its time. That is a change of the protocol, and was not built.
+
 ### Retained copies
 
 | Option | Verdict |

@@ -11,20 +11,20 @@ final class ArrivalTimes {
     /** A date that is further ahead shows a wrong clock, or one that has been set back. The cluster allows 5 s. */
     private static final long MOST_AHEAD_MILLIS = 4_000;
 
-    /** A date is kept for this long after it, since a later message may have a time in the same second, or a slower journey. */
-    private static final long KEPT_MILLIS = 10_000;
+    /** About 30 MB. */
+    private static final int MOST_SENSORS = 200_000;
 
     /** A message that comes this soon after another is taken to have been sent after it too. */
     private static final long PROMPT_MILLIS = 1_500;
 
     /** {@code datedHash} is of the sensor's last message with a time. */
-    private record Last(long millis, boolean hadTime, int datedHash) {}
+    private record Last(long millis, long arrivedMillis, boolean hadTime, int datedHash) {}
 
-    private static final Last NONE = new Last(0, true, 0);
+    private static final Last NONE = new Last(0, 0, true, 0);
 
     private final Clock clock;
 
-    /** The last date of each sensor, in the order of their messages, until no later message can be dated before it. */
+    /** The last date of each sensor, in the order of their messages. */
     private final SequencedMap<String, Last> recent = new LinkedHashMap<>();
 
     ArrivalTimes(Clock clock) {
@@ -39,11 +39,7 @@ final class ArrivalTimes {
         long nowMillis = clock.wallMillis();
         long earliestMillis = Math.min(nowMillis, message.earliestMillis());
         long dateMillis = Math.max(earliestMillis, lastMillis(sensor, nowMillis) + 1);
-        remember(
-                sensor,
-                new Last(dateMillis, false, recent.getOrDefault(sensor, NONE).datedHash),
-                earliestMillis,
-                nowMillis);
+        remember(sensor, new Last(dateMillis, nowMillis, false, recent.getOrDefault(sensor, NONE).datedHash));
         return dateMillis;
     }
 
@@ -61,6 +57,20 @@ final class ArrivalTimes {
                 : OptionalLong.empty();
     }
 
+    /**
+     * A message with no time was published between its date and its arrival. One that was taken in that span, and was held up, would replace
+     * it, although either may be the later. This then gives a time after both, at which to put the sensor in doubt.
+     */
+    synchronized OptionalLong doubtMillis(String sensor, long takenMillis, Message message) {
+        Last last = recent.getOrDefault(sensor, NONE);
+        return !last.hadTime
+                        && last.millis < takenMillis
+                        && takenMillis <= last.arrivedMillis
+                        && message.earliestMillis() >= last.millis + PROMPT_MILLIS
+                ? OptionalLong.of(last.arrivedMillis + 1)
+                : OptionalLong.empty();
+    }
+
     /** Keeps the sensor's next dates after that of a message which has a time of its own. */
     synchronized void noteDated(String sensor, long takenMillis, Message message) {
         long nowMillis = clock.wallMillis();
@@ -68,11 +78,7 @@ final class ArrivalTimes {
         // free.
         long untilMillis = takenMillis % 1000 == 0 ? takenMillis + 998 : takenMillis;
         if (untilMillis <= nowMillis + MOST_AHEAD_MILLIS && untilMillis > lastMillis(sensor, nowMillis)) {
-            remember(
-                    sensor,
-                    new Last(untilMillis, true, Arrays.hashCode(message.body())),
-                    Math.min(nowMillis, message.earliestMillis()),
-                    nowMillis);
+            remember(sensor, new Last(untilMillis, nowMillis, true, Arrays.hashCode(message.body())));
         }
     }
 
@@ -82,10 +88,9 @@ final class ArrivalTimes {
         return millis > nowMillis + MOST_AHEAD_MILLIS ? 0 : millis;
     }
 
-    private void remember(String sensor, Last last, long earliestMillis, long nowMillis) {
+    private void remember(String sensor, Last last) {
         recent.putLast(sensor, last);
-        while (!recent.isEmpty()
-                && lastMillis(recent.sequencedKeySet().getFirst(), nowMillis) < earliestMillis - KEPT_MILLIS) {
+        if (recent.size() > MOST_SENSORS) {
             recent.pollFirstEntry();
         }
     }

@@ -177,6 +177,9 @@ public final class MqttBridge implements AutoCloseable {
                                             .asOf(millis),
                                     message.origin())));
                 }
+                arrivals.doubtMillis(sample.sensor(), takenMillis, message)
+                        .ifPresent(millis ->
+                                queue.add(entryOf(Sample.unknown(sample.sensor()), millis, message.origin())));
                 arrivals.noteDated(sample.sensor(), takenMillis, message);
             } else {
                 if (message.retained() && !sample.isUnknown()) {

@@ -8,11 +8,14 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.util.OptionalLong;
 import org.harbinger.gateway.SetClock;
 import org.harbinger.gateway.TlsFiles;
 import org.harbinger.gateway.mqtt.PacketDecoder.Packet;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("fast")
 class ConnectionPartsTest {
@@ -85,6 +88,23 @@ class ConnectionPartsTest {
         long publishedMillis = 1_100;
 
         assertThat(pings.earliestMillis()).isLessThanOrEqualTo(publishedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 3000, true", "0, 3000, false", "801, 3000, false", "300, 1000, false"})
+    void aHeldUpMessageFromWhileAnUndatedOneWasOnItsWayLeavesADoubt(long taken, long published, boolean doubts) {
+        SetClock clock = new SetClock();
+        ArrivalTimes times = new ArrivalTimes(clock);
+        long start = clock.wallMillis();
+        clock.advance(800);
+        times.dateMillis("a", new Message("a", new byte[0], false, start, null));
+        clock.advance(60_000);
+        times.dateMillis("b", new Message("b", new byte[0], false, clock.wallMillis(), null));
+
+        Message dated = new Message("a", new byte[0], false, start + published, null);
+
+        assertThat(times.doubtMillis("a", start + taken, dated))
+                .isEqualTo(doubts ? OptionalLong.of(start + 801) : OptionalLong.empty());
     }
 
     @Test
