@@ -1,15 +1,24 @@
-# One line for each rate and engine, from reports at RATE/RUN/ENGINE/report.json. A cell lists every run, in order.
-def each(figure): map(figure | tostring) | join(", ");
+# One line for each engine and spell, from reports at RUN/ENGINE/report.json. A cell lists every run, in order.
+# Of a spell that was tried again because the servers were compiling, only the last try is shown.
+def each(figure): map(figure | tostring) | join("; ");
+def tenths: . * 10 | round / 10;
+def last_tries: group_by([.form, .per_s, .seconds])[] | last;
+def verdict:
+  [if .inside_bounds then "inside" else "outside" end,
+   (select(.warm | not) | "compiling"), (select(.load.was_the_limit) | "LOAD WAS THE LIMIT"), (select(.passed == false) | "CHECKS FAILED")]
+  | join(", ");
 
-"| Rate | Engine | Queries a core-second | No-wait p50, ms | No-wait p99, ms | kB an answer | Failed | Checks |",
+"| Engine | Queries a second | Queries a core-second | No-wait p50, ms | No-wait p99, ms | kB an answer | Failed | Bounds |",
 "|---|---|---|---|---|---|---|---|",
-([inputs | (input_filename | split("/")) as $path | . + {rate: ($path[-4] | tonumber), engine: $path[-2]}]
-  | group_by([.rate, .engine])[]
-  | [.[0].rate, .[0].engine,
-     each(.queries.per_core_s | round),
-     each(.latency_ms.no_wait.p50 * 10 | round / 10),
-     each(.latency_ms.no_wait.p99 | round),
-     (map(.servers.answer_bytes / .queries.sent) | add / length / 1000 | round),
+([inputs | {engine: (input_filename | split("/")[-2]), passed} as $run
+  | .curve | (.first_minute + {first: true}), (.spells | last_tries) | . + $run]
+  | group_by([.engine, (.first | not), .form != "json", .form, .per_s, .seconds])[]
+  | [.[0].engine,
+     (.[0] | "\(.per_s | round)" + if .first then ", first minute" elif .form == "json" then "" else ", \(.form)" end),
+     each(.per_core_s | round),
+     each(.latency_ms.no_wait.p50 * 100 | round / 100),
+     each(.latency_ms.no_wait.p99 | tenths),
+     (map(.kilobytes_each) | add / length | round),
      each(.queries.failed),
-     (if all(.passed) then "passed" else "FAILED" end)]
+     each(verdict)]
   | "| " + (map(tostring) | join(" | ")) + " |")

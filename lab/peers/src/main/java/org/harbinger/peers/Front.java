@@ -42,7 +42,9 @@ final class Front implements Callable<Integer> {
     enum Engine {
         LUCENE,
         POSTGIS,
-        VALKEY
+        VALKEY,
+        /** Answers that Lucene found once, and that are then sent again. */
+        FLOOR
     }
 
     @Mixin
@@ -85,7 +87,9 @@ final class Front implements Callable<Integer> {
                     : search(finder, query, callers, loop);
         };
         List<Route> routes = List.of(
-                new SearchRoute(index, _ -> List.of(), RealHost.CLOCK).route(),
+                engine == Engine.FLOOR
+                        ? new Floor(finders).route()
+                        : new SearchRoute(index, _ -> List.of(), RealHost.CLOCK).route(),
                 Route.onLoop(
                         "GET /healthz",
                         Route.Access.ANYONE,
@@ -107,7 +111,7 @@ final class Front implements Callable<Integer> {
         for (var ofKind : readings.allAfter(0).entrySet()) {
             int kind = readings.world().scenario().kinds().indexOf(ofKind.getKey());
             Store store = switch (engine) {
-                case LUCENE -> new LuceneStore(folder.resolve("kind" + kind));
+                case LUCENE, FLOOR -> new LuceneStore(folder.resolve("kind" + kind));
                 case POSTGIS -> new PostgisStore(databases.getFirst(), password, kind);
                 case VALKEY -> new ValkeyStore(databases, password, kind);
             };

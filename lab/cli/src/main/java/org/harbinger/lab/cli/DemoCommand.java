@@ -69,7 +69,8 @@ final class DemoCommand implements Callable<Integer> {
                 port,
                 List.of(),
                 jvmOptions,
-                List.of());
+                List.of(),
+                null);
         Demo demo = new Demo(layout, worldOptions.scenario(), traces != null);
         if (traces == null) {
             System.out.println("No --traces given: the sensors replay generated traces.");

@@ -4,8 +4,8 @@ import org.harbinger.api.Refusal;
 import org.harbinger.core.forecast.Fitter;
 import org.harbinger.field.scenario.Durations;
 import org.harbinger.field.world.World;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.lab.traffic.Traffic;
-import org.harbinger.lab.trial.Sending;
 import org.harbinger.lab.trial.Trial;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,9 @@ final class LoadOptions {
 
     @Option(
             names = "--client",
-            description = "java, or plain: HTTP/1.1 to a random server, with no routing or retries."
-                    + " With plain_unqueued, a request that finds every connection busy fails.")
+            description =
+                    "java, or plain: HTTP/1.1 to a random server, with no routing or retries."
+                            + " plain_routed goes to the servers that hold the place. With plain_unqueued, a request that finds every connection busy fails.")
     Sending.Client client = Sending.Client.JAVA;
 
     // Answers take a fifth of the bytes. Off, since writing 1,074 rows of JSON then takes 278 µs in place of 57. Turn

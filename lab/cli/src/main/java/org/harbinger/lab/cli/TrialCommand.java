@@ -12,6 +12,7 @@ import org.harbinger.lab.trial.Folders;
 import org.harbinger.lab.trial.Spell;
 import org.harbinger.lab.trial.Trial;
 import org.harbinger.server.ClusterFolder;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -54,7 +55,8 @@ final class TrialCommand implements Callable<Integer> {
             names = "--then",
             split = ",",
             paramLabel = "RATE:SECONDS[:FORM]",
-            description = "Afterwards, time each of these spells. FORM is json, gzip, packed or binary.")
+            description =
+                    "Afterwards, warm the servers up and time each of these spells. FORM is json, gzip, packed or binary.")
     List<String> spells = List.of();
 
     @Option(
@@ -86,12 +88,27 @@ final class TrialCommand implements Callable<Integer> {
             description = "An option for every server, such as --index-option=--shard-sensors=5000. Repeat it.")
     List<String> indexOptions = new ArrayList<>();
 
+    @Option(
+            names = "--build",
+            paramLabel = "DIR",
+            description = "Run the servers from another checkout or unpacked release, to time it with this load.")
+    @Nullable
+    Path build;
+
     @Override
     public Integer call() throws IOException {
         Trial.Options options = loadOptions.options(queriesWhileLoading, risingRate);
         List<Spell> later = spells.stream().map(Spell::parse).toList();
         ClusterLayout layout = new ClusterLayout(
-                folder, LabMain.class.getName(), worldOptions.arguments(), servers, 0, pins, jvmOptions, indexOptions);
+                folder,
+                LabMain.class.getName(),
+                worldOptions.arguments(),
+                servers,
+                0,
+                pins,
+                jvmOptions,
+                indexOptions,
+                build);
         World world = loadOptions.applyTo(worldOptions.world());
         try (var _ = Folders.lock(folder)) {
             Trial.prepare(folder);

@@ -10,6 +10,9 @@ import org.harbinger.field.world.Uplinks.Uplink;
 public interface Witness {
     default void outcome(Outcome outcome) {}
 
+    /** A request left so long after it was due. That is the load's own delay, and is part of the request's latency. */
+    default void left(long plannedMillis, long lateMicros) {}
+
     /** A judged request has ended. */
     default void exchange(QueryRecord exchange) {}
 

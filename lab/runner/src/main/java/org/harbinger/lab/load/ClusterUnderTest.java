@@ -31,6 +31,11 @@ public interface ClusterUnderTest {
     /** The loop on which the driver works, and calls its witness. No fault touches it. */
     Loop loop();
 
+    /** Other loops that send the traffic, in place of {@link #search}. If there are none, the driver's loop does. */
+    default List<Lane> lanes() {
+        return List.of();
+    }
+
     /** Where the driver's long work runs, so that it delays no query that is due. */
     default Executor background() {
         return Runnable::run;

@@ -28,7 +28,11 @@ public final class Schedule {
 
     /** The scenario time now. */
     public long nowNanos() {
-        return cluster.clock().monotonicNanos() - originNanos;
+        return scenarioNanos(cluster.clock().monotonicNanos());
+    }
+
+    long scenarioNanos(long monotonicNanos) {
+        return monotonicNanos - originNanos;
     }
 
     /** Completes on the loop at a scenario time, or at once if that has passed. */

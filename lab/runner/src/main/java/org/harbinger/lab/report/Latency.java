@@ -4,7 +4,7 @@ import org.HdrHistogram.Histogram;
 
 /** Percentiles in milliseconds. */
 public record Latency(long count, double p50, double p99, double p999, double max) {
-    static Histogram newHistogram() {
+    public static Histogram newHistogram() {
         return new Histogram(3);
     }
 

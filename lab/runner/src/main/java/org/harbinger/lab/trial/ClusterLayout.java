@@ -1,9 +1,11 @@
 package org.harbinger.lab.trial;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a cluster is laid out on this machine.
@@ -14,6 +16,7 @@ import org.harbinger.api.Refusal;
  * @param pins for each server, the cores that it may use, as {@code taskset} lists them; or empty
  * @param serverJvmOptions come last, so they can override the heap
  * @param indexOptions further options for every {@code index} command
+ * @param serverBuild another checkout or unpacked release, whose {@code bin/harbinger} runs the servers; null for this one
  */
 public record ClusterLayout(
         Path folder,
@@ -23,15 +26,21 @@ public record ClusterLayout(
         int firstHttpPort,
         List<String> pins,
         List<String> serverJvmOptions,
-        List<String> indexOptions) {
+        List<String> indexOptions,
+        @Nullable Path serverBuild) {
     /** JVM flags that halve the CPU time of a start, and give up peak speed for it. */
     public static final List<String> QUICK_START = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
+    private static final String LAUNCHER = "bin/harbinger";
     private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
 
     public ClusterLayout {
         Refusal.require(servers >= 1 && servers <= 1000, "--servers", "must be from 1 to 1000");
         Refusal.require(pins.isEmpty() || pins.size() == servers, "--pin", "needs one range of cores for each server");
+        Refusal.require(
+                serverBuild == null || Files.isExecutable(serverBuild.resolve(LAUNCHER)),
+                "--build",
+                "must be a folder that holds " + LAUNCHER);
         folder = folder.toAbsolutePath();
     }
 
@@ -47,6 +56,10 @@ public record ClusterLayout(
     List<String> harbinger(String subcommand, long heapMegabytes, List<String> jvmOptions) {
         List<String> options = new ArrayList<>(List.of("-Xmx" + heapMegabytes + "m"));
         options.addAll(jvmOptions);
+        if (serverBuild != null && subcommand.equals("index")) {
+            String launcher = serverBuild.resolve(LAUNCHER).toAbsolutePath().toString();
+            return new ArrayList<>(List.of("env", "JAVA_OPTS=" + String.join(" ", options), launcher));
+        }
         List<String> command = new ArrayList<>(List.of(jdkTool("java"), "--enable-native-access=ALL-UNNAMED"));
         command.addAll(JvmFlags.of(subcommand, JAVA_HOME, options));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));

@@ -10,7 +10,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.harbinger.api.Answer;
@@ -28,6 +27,10 @@ import org.harbinger.client.transport.Transport;
 import org.harbinger.index.admin.ClusterStatus;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.load.ClusterUnderTest;
+import org.harbinger.lab.load.Lane;
+import org.harbinger.lab.plain.PlainLanes;
+import org.harbinger.lab.plain.Sending;
+import org.harbinger.lab.plain.Tally;
 import org.harbinger.lab.traffic.PlannedQuery;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;
@@ -40,11 +43,11 @@ import org.harbinger.wire.Json;
 import org.harbinger.wire.Url;
 import org.jspecify.annotations.Nullable;
 
-/** A real cluster, reached over HTTP. Each app has its own connections, and its judged searches have too. */
+/**
+ * A real cluster, reached over HTTP. Through the Java client each app has its own connections, and its judged searches
+ * have too. Plain searches go by {@link PlainLanes}.
+ */
 public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
-    /** Of HTTP/1.1, to each server. */
-    private static final int MOST_CONNECTIONS = 4096;
-
     private static final int FEW_ROWS = 100;
 
     private record App(@Nullable String name, boolean judged) {}
@@ -52,11 +55,12 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     private final DefaultEventLoop thread = new DefaultEventLoop(new DefaultThreadFactory("driver", true));
     private final CompletableFuture<Void> aborted = new CompletableFuture<>();
     private final Loop loop = new NettyLoop(thread, (_, cause) -> abort(cause));
-    private final LongAdder answerBytes = new LongAdder();
-    private final Map<String, Long> failures = new ConcurrentHashMap<>();
+    private final Tally tally = new Tally();
     private final HarbingerClient client;
     private final Operator operator;
-    private final Map<App, CompletableFuture<Searcher>> searchers = new ConcurrentHashMap<>();
+    private final Map<App, CompletableFuture<JavaSearcher>> searchers = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<String>> keys = new ConcurrentHashMap<>();
+    private final @Nullable PlainLanes plain;
     private final List<String> urls;
     private final String token;
     private final Sending sending;
@@ -69,6 +73,9 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         this.urls = urls;
         this.token = token;
         this.sending = sending;
+        plain = sending.client() == Sending.Client.JAVA
+                ? null
+                : new PlainLanes(urls, sending, tally, this::keyOf, this::abort);
         client = HarbingerClient.to(urls).threads(sending.threads()).build();
         operator = client.operator(token);
     }
@@ -87,14 +94,22 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
         await(operator.changeSettings(Map.of("anonymous_queries_per_s", 1_000_000)));
     }
 
-    /** The size of all answers' bodies so far. */
-    public long answerBytes() {
-        return answerBytes.sum();
+    public Tally tally() {
+        return tally;
     }
 
-    /** How many searches have failed, by cause. */
-    Map<String, Long> failures() {
-        return Map.copyOf(failures);
+    /** The same servers, with searches that travel in another way. */
+    public HttpCluster sending(Sending other) {
+        return new HttpCluster(urls, token, other);
+    }
+
+    public Sending sending() {
+        return sending;
+    }
+
+    @Override
+    public List<Lane> lanes() {
+        return plain == null ? List.of() : plain.lanes();
     }
 
     @Override
@@ -124,47 +139,48 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
                 .computeIfAbsent(new App(request.app(), request.isJudged()), this::enrol)
                 .thenCompose(searcher -> searcher.search(request.client(), page))
                 .thenApply(arrival -> {
-                    answerBytes.add(arrival.bytes());
+                    tally.answered(arrival.bytes());
                     return arrival.answer();
                 })
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        failures.merge(Futures.cause(failure).toString().replaceAll("\\d+", "N"), 1L, Long::sum);
+                        tally.failed(failure);
                     }
                 });
     }
 
-    /** Gives a named app a key. The secret follows from the token, so that every part of a load arrives at the same. */
-    private CompletableFuture<Searcher> enrol(App app) {
-        if (app.name() == null) {
-            return CompletableFuture.completedFuture(newSearcher(null, app.judged()));
-        }
-        String secret = Secrets.hash(token + " " + app.name());
-        return operator.call(
-                        "PUT",
-                        "/v1/keys/" + Url.encode(app.name()),
-                        Map.of("queries_per_s", 1_000_000, "secret_hash", Secrets.hash(secret)))
-                .thenApply(_ -> newSearcher(secret, app.judged()));
+    private CompletableFuture<JavaSearcher> enrol(App app) {
+        return app.name() == null
+                ? CompletableFuture.completedFuture(newSearcher(null, app.judged()))
+                : keyOf(app.name()).thenApply(key -> newSearcher(key, app.judged()));
     }
 
-    private Searcher newSearcher(@Nullable String apiKey, boolean judged) {
-        boolean plain = sending.client() != Sending.Client.JAVA;
-        int connections = Math.ceilDiv(MOST_CONNECTIONS, sending.threads());
-        int mostUnderWay = sending.client() == Sending.Client.PLAIN_UNQUEUED ? connections : Integer.MAX_VALUE;
+    /** Gives a named app a key. The secret follows from the token, so that every part of a load arrives at the same. */
+    private CompletableFuture<String> keyOf(String app) {
+        return keys.computeIfAbsent(app, _ -> {
+            String secret = Secrets.hash(token + " " + app);
+            return operator.call(
+                            "PUT",
+                            "/v1/keys/" + Url.encode(app),
+                            Map.of("queries_per_s", 1_000_000, "secret_hash", Secrets.hash(secret)))
+                    .thenApply(_ -> secret);
+        });
+    }
+
+    private JavaSearcher newSearcher(@Nullable String apiKey, boolean judged) {
         Supplier<Transport> newTransport = () -> {
-            Transport http = new HttpTransport(!plain, null, connections);
+            Transport http =
+                    new HttpTransport(true, null, Math.ceilDiv(PlainLanes.MOST_CONNECTIONS, sending.threads()));
             return judged || sending.format() != Format.JSON ? http : new Skimming(http);
         };
-        return plain
-                ? new PlainSearcher(urls, apiKey, sending, mostUnderWay, newTransport)
-                : new JavaSearcher(
-                        HarbingerClient.to(urls)
-                                .format(sending.format())
-                                .gzip(sending.gzip())
-                                .threads(sending.threads())
-                                .apiKey(apiKey)
-                                .buildOn(newTransport),
-                        judged);
+        return new JavaSearcher(
+                HarbingerClient.to(urls)
+                        .format(sending.format())
+                        .gzip(sending.gzip())
+                        .threads(sending.threads())
+                        .apiKey(apiKey)
+                        .buildOn(newTransport),
+                judged);
     }
 
     @Override
@@ -239,7 +255,10 @@ public final class HttpCluster implements ClusterUnderTest, AutoCloseable {
     @Override
     public void close() {
         client.close();
-        searchers.values().forEach(searcher -> searcher.thenAccept(Searcher::close));
+        searchers.values().forEach(searcher -> searcher.thenAccept(JavaSearcher::close));
+        if (plain != null) {
+            plain.close();
+        }
         thread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }
 

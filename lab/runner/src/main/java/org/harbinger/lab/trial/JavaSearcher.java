@@ -9,8 +9,8 @@ import org.harbinger.client.HarbingerClient;
 import org.harbinger.client.Session;
 import org.harbinger.lab.load.AsSent;
 
-/** Searches through the Java client, in a session for each user. */
-final class JavaSearcher implements Searcher {
+/** Searches through the Java client, in a session for each user. Thread-safe. */
+final class JavaSearcher {
     private final HarbingerClient client;
     private final boolean judged;
     private final Map<Integer, Session> sessions = new ConcurrentHashMap<>();
@@ -20,8 +20,8 @@ final class JavaSearcher implements Searcher {
         this.judged = judged;
     }
 
-    @Override
-    public CompletableFuture<Arrival> search(int user, Query page) {
+    /** Gives the answer as its server sent it. {@code user} is one of the scenario's clients. */
+    CompletableFuture<Arrival> search(int user, Query page) {
         CompletableFuture<Arrival> asSent = new CompletableFuture<>();
         return sessions.computeIfAbsent(user, _ -> client.newSession())
                 .search(page, arrival -> asSent.complete(judged ? copy(arrival) : arrival))
@@ -32,8 +32,7 @@ final class JavaSearcher implements Searcher {
         return new Arrival(AsSent.copy(arrival.answer()), arrival.server(), arrival.sentNanos(), arrival.bytes());
     }
 
-    @Override
-    public void close() {
+    void close() {
         client.close();
     }
 }

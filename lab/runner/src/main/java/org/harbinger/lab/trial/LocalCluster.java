@@ -140,6 +140,11 @@ public final class LocalCluster implements AutoCloseable {
         return servers;
     }
 
+    /** Of each server's latest start. */
+    List<Long> pids() {
+        return servers.stream().map(server -> server.child().process().pid()).toList();
+    }
+
     public List<String> urls() {
         return servers.stream().map(ServerProcess::url).toList();
     }

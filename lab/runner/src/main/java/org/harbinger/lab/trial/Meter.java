@@ -48,7 +48,7 @@ final class Meter {
         List<Double> cpuSeconds = cluster.servers().stream()
                 .map(server -> server.cpuTime().toMillis() / 1e3)
                 .toList();
-        return new Reading(System.nanoTime(), cpuSeconds, http.answerBytes());
+        return new Reading(System.nanoTime(), cpuSeconds, http.tally().answerBytes());
     }
 
     /** Pauses each server for a full collection, and leaves its class histogram among the logs. */

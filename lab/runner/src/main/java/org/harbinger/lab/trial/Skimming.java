@@ -1,22 +1,17 @@
 package org.harbinger.lab.trial;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.net.URI;
-import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
 import org.harbinger.lab.evidence.Outcome;
+import org.harbinger.lab.plain.AnswerSummary;
 
 /**
- * Receives each JSON answer whole, and passes on only the summary that ends it. Parsing the rows of answers that nobody
- * judges would cost the load several times what answering costs the servers. Of its counts, only whether the
- * scope was large is kept.
+ * Receives each JSON answer whole, and passes on to the Java client only its {@link AnswerSummary}. Of its counts, only
+ * whether the scope was large is kept.
  */
 record Skimming(Transport real) implements Transport {
-    private static final byte[] SUMMARY = "],\"counts\":{\"in_scope\":".getBytes(US_ASCII);
-
     @Override
     public Line lineTo(URI server, Runnable onHeard) {
         Line line = real.lineTo(server, onHeard);
@@ -34,23 +29,13 @@ record Skimming(Transport real) implements Transport {
     }
 
     static Line.Response skim(Line.Response whole) {
-        byte[] body = whole.body();
-        for (int at = whole.length() - SUMMARY.length; at >= 0; at--) {
-            if (body[at] == ']' && Arrays.equals(body, at, at + SUMMARY.length, SUMMARY, 0, SUMMARY.length)) {
-                String summary = new String(body, at + SUMMARY.length, whole.length() - at - SUMMARY.length, US_ASCII);
-                int inScope = Integer.parseInt(summary, 0, summary.indexOf(','), 10);
-                boolean isPage = summary.contains("\"page_rows\":");
-                if (inScope > Outcome.LARGE_SCOPE && !isPage) {
-                    return whole;
-                }
-                // A reader refuses an answer that counts rows which it lacks, unless they are on other pages.
-                byte[] skimmed = ("{\"candidates\":[],\"counts\":{\"rejected\":" + (isPage ? inScope : 0) + "}"
-                                + summary.substring(summary.indexOf(",\"complete\":")))
-                        .getBytes(US_ASCII);
-                return new Line.Response(whole.status(), whole.headers(), skimmed, skimmed.length, whole.sentBytes());
-            }
+        AnswerSummary summary = AnswerSummary.find(whole.body(), whole.length());
+        if (summary == null || (summary.inScope() > Outcome.LARGE_SCOPE && !summary.isPage())) {
+            return whole;
         }
-        return whole;
+        // The client refuses an answer that counts rows which it lacks, unless they are on other pages.
+        byte[] skimmed = summary.withoutRows(summary.isPage() ? summary.inScope() : 0);
+        return new Line.Response(whole.status(), whole.headers(), skimmed, skimmed.length, whole.sentBytes());
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WireNames;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.wire.Format;
 import org.jspecify.annotations.Nullable;
 

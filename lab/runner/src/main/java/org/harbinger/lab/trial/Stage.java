@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.WireNames;
+import org.harbinger.lab.plain.Sending;
 
 /**
  * A spell of steady traffic after a scenario has ended. A list of them takes a scaling curve from one growing cluster.

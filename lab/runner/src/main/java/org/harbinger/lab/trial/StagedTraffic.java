@@ -15,6 +15,7 @@ import org.harbinger.lab.evidence.QueryRecord;
 import org.harbinger.lab.evidence.Witness;
 import org.harbinger.lab.load.QuerySender;
 import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.lab.report.StageBook;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
@@ -88,7 +89,8 @@ final class StagedTraffic implements AutoCloseable {
     Map<String, Long> failures() {
         Map<String, Long> all = new TreeMap<>();
         clusters.values()
-                .forEach(cluster -> cluster.failures().forEach((cause, count) -> all.merge(cause, count, Long::sum)));
+                .forEach(cluster ->
+                        cluster.tally().failures().forEach((cause, count) -> all.merge(cause, count, Long::sum)));
         return all;
     }
 

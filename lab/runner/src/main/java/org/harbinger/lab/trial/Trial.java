@@ -32,6 +32,7 @@ import org.harbinger.lab.load.Driver;
 import org.harbinger.lab.load.ModelCache;
 import org.harbinger.lab.load.QuerySender;
 import org.harbinger.lab.load.Schedule;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.lab.report.QueryBook;
 import org.harbinger.lab.report.Report;
 import org.harbinger.lab.report.ReportFiles;
@@ -115,6 +116,7 @@ public final class Trial {
         // With older history, a short run would show only the catching up with max_age_s.
         world.truth().endHistoryAt(guess.scenarioMillis(System.currentTimeMillis()));
         boolean faulty = ProcessMachines.needsFaultyHosts(scenario.events(Event.Fault.class));
+        Refusal.require(!faulty || layout.serverBuild() == null, "--build", "cannot play a cut-off or a clock-jump");
         CompletableFuture<IOException> death = new CompletableFuture<>();
         try (var cluster =
                         new LocalCluster(layout, scenario, token, guess.originUnixMillis(), faulty, death::complete);
@@ -215,25 +217,16 @@ public final class Trial {
                 writes = http.await(Driver.play(world, schedule, traffic, models.models(), machines, recorder));
             }
             noteUse(Meter.Use.between(http.await(first), http.await(last)));
-            http.failures().forEach((cause, count) -> progress.accept(count + " searches failed with " + cause));
+            http.tally()
+                    .failures()
+                    .forEach((cause, count) -> progress.accept(count + " searches failed with " + cause));
             ended("load");
-            if (options.risingRate()) {
-                noteRate(new RisingRate(world, http, schedule, meter, recorder, progress)
-                        .run(options.sampledPerSecond()));
-                ended("rising_rate");
-            }
-            if (!spells.isEmpty()) {
-                List<RisingRate.Step> steps = spells.stream()
-                        .map(spell -> hold(spell, cluster, http, timeline, recorder))
-                        .toList();
-                findings.add(files -> files.put("spells", steps));
-                ended("spells");
+            if (options.risingRate() || !spells.isEmpty()) {
+                takeCurve(cluster, http, timeline, recorder);
+                ended("curve");
             }
             if (!watched.isEmpty()) {
-                RisingRate unjudged = new RisingRate(world, http, schedule, meter, new Witness() {}, progress);
-                WatchTrial.Result result =
-                        new WatchTrial(world, cluster.urls(), http, options.sending(), meter, unjudged).run(watched);
-                findings.add(files -> files.put("watches", result).remark("Watches", result.describe()));
+                watch(cluster, http, timeline, meter);
                 ended("watches");
             }
             cluster.field().command("radio-off");
@@ -248,20 +241,18 @@ public final class Trial {
         ended("weigh");
     }
 
-    private RisingRate.Step hold(
-            Spell spell, LocalCluster cluster, HttpCluster usual, Timeline timeline, Recorder recorder) {
-        try (HttpCluster other =
-                spell.form() == null ? null : new HttpCluster(cluster.urls(), "", spell.sentLike(options.sending()))) {
-            HttpCluster http = other == null ? usual : other;
-            return new RisingRate(
-                            world,
-                            http,
-                            new Schedule(http, timeline),
-                            new Meter(layout, cluster, http),
-                            recorder,
-                            progress)
-                    .step(spell.perS(), spell.seconds() * 1000, options.sampledPerSecond());
-        }
+    private void takeCurve(LocalCluster cluster, HttpCluster http, Timeline timeline, Recorder recorder) {
+        Curve curve = new Curve(world, http, timeline, cluster::pids, progress)
+                .judgedBy(recorder, options.sampledPerSecond());
+        Curve.Result result = curve.run(world.scenario().traffic().queriesPerSecond(), spells, options.risingRate());
+        findings.add(files -> files.put("curve", result).remark("Throughput", result.describe()));
+    }
+
+    private void watch(LocalCluster cluster, HttpCluster http, Timeline timeline, Meter meter) {
+        Curve unjudged = new Curve(world, http, timeline, cluster::pids, progress);
+        WatchTrial.Result result =
+                new WatchTrial(world, cluster.urls(), http, options.sending(), meter, unjudged).run(watched);
+        findings.add(files -> files.put("watches", result).remark("Watches", result.describe()));
     }
 
     private void noteUse(Meter.Use use) {
@@ -281,19 +272,11 @@ public final class Trial {
         findings.add(files -> files.put("memory", memory).remark("Memory", text));
     }
 
-    private void noteRate(RisingRate.Result result) {
-        String text = String.format(
-                Locale.ROOT,
-                "%,.0f queries a second inside the latency bounds, at %,.0f a core-second",
-                result.bestPerS(),
-                result.perCoreS());
-        findings.add(files -> files.put("rising_rate", result).remark("Throughput", text));
-    }
-
     private String describeMachine() {
         return layout.servers() + " servers" + (layout.pins().isEmpty() ? "" : " pinned to cores " + layout.pins())
                 + ", with the field and the load, on one machine of "
                 + Runtime.getRuntime().availableProcessors() + " cores"
+                + (layout.serverBuild() == null ? "" : ", from the build in " + layout.serverBuild())
                 + (layout.serverJvmOptions().isEmpty() ? "" : ", with " + layout.serverJvmOptions());
     }
 

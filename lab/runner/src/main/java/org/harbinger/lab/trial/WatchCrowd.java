@@ -11,6 +11,7 @@ import org.harbinger.api.Query;
 import org.harbinger.client.transport.HttpTransport;
 import org.harbinger.client.transport.Line;
 import org.harbinger.client.transport.Transport;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.wire.SearchBody;
 import org.harbinger.wire.SearchUrl;
 import org.harbinger.wire.WatchEncoder;

@@ -14,7 +14,9 @@ import org.harbinger.api.Refusal;
 import org.harbinger.field.scenario.Scenario;
 import org.harbinger.field.world.World;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.lab.plain.Sending;
 import org.harbinger.lab.report.Latency;
+import org.harbinger.lab.speed.Step;
 import org.harbinger.lab.traffic.Slot;
 import org.harbinger.lab.traffic.Traffic;
 
@@ -73,9 +75,9 @@ final class WatchTrial {
     private final HttpCluster http;
     private final Sending sending;
     private final Meter meter;
-    private final RisingRate traffic;
+    private final Curve traffic;
 
-    WatchTrial(World world, List<String> urls, HttpCluster http, Sending sending, Meter meter, RisingRate traffic) {
+    WatchTrial(World world, List<String> urls, HttpCluster http, Sending sending, Meter meter, Curve traffic) {
         this.world = world;
         this.urls = urls;
         this.http = http;
@@ -151,7 +153,8 @@ final class WatchTrial {
         Meter.Reading first = meter.read();
         long firstBytes = bytes.getAsLong();
         long firstFailures = failures.getAsLong();
-        RisingRate.Step step = traffic.step(scenario.traffic().queriesPerSecond(), scenario.durationMillis(), 0);
+        Step step = traffic.hold(
+                new Spell(scenario.traffic().queriesPerSecond(), Math.ceilDiv(scenario.durationMillis(), 1000), null));
         Meter.Reading last = meter.read();
         double seconds = (last.nanos() - first.nanos()) / 1e9;
         return new Cost(

@@ -1,4 +1,4 @@
-package org.harbinger.lab.trial;
+package org.harbinger.lab.plain;
 
 import org.harbinger.wire.Format;
 
@@ -8,6 +8,8 @@ public record Sending(Client client, Format format, boolean gzip, int threads) {
         JAVA,
         /** HTTP/1.1 to a random server, once. While every connection is busy, requests queue for one. */
         PLAIN,
+        /** As {@link #PLAIN}, but to a server that holds the place, once a reply has named some. */
+        PLAIN_ROUTED,
         /** As {@link #PLAIN}, but a request that finds every connection busy fails, as at a proxy with no queue. */
         PLAIN_UNQUEUED
     }
