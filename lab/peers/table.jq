@@ -5,12 +5,13 @@ def tenths: . * 10 | round / 10;
 def last_tries: group_by([.form, .per_s, .seconds])[] | last;
 def verdict:
   [if .inside_bounds then "inside" else "outside" end,
-   (select(.warm | not) | "compiling"), (select(.load.was_the_limit) | "LOAD WAS THE LIMIT"), (select(.passed == false) | "CHECKS FAILED")]
+   (select(.warm | not) | "compiling"), (select(.load.was_the_limit) | "LOAD WAS THE LIMIT")]
   | join(", ");
 
+[inputs | (input_filename | split("/")) as $path | . + {run: $path[-3], engine: $path[-2]}] as $reports |
 "| Engine | Queries a second | Queries a core-second | No-wait p50, ms | No-wait p99, ms | kB an answer | Failed | Bounds |",
 "|---|---|---|---|---|---|---|---|",
-([inputs | {engine: (input_filename | split("/")[-2]), passed} as $run
+([$reports[] | {engine} as $run
   | .curve | (.first_minute + {first: true}), (.spells | last_tries) | . + $run]
   | group_by([.engine, (.first | not), .form != "json", .form, .per_s, .seconds])[]
   | [.[0].engine,
@@ -21,4 +22,5 @@ def verdict:
      (map(.kilobytes_each) | add / length | round),
      each(.queries.failed),
      each(verdict)]
-  | "| " + (map(tostring) | join(" | ")) + " |")
+  | "| " + (map(tostring) | join(" | ")) + " |"),
+($reports[] | select(.passed == false) | "\nFAILED: \(.engine), run \(.run): \(.failures | join("; "))")

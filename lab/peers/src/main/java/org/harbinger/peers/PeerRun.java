@@ -73,7 +73,7 @@ final class PeerRun implements Callable<Integer> {
             Curve curve =
                     new Curve(world, http, new Timeline(System.currentTimeMillis()), () -> pids, System.err::println);
             report.putPOJO("curve", curve.run(queriesPerSecond, timed, false));
-            report.putPOJO("failures", http.tally().failures());
+            report.putPOJO("failed_searches", http.tally().failures());
         }
         Feed.Fed fed = stopFeed();
         report.putPOJO("feed", fed);

@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.harbinger.api.Refusal;
 import org.harbinger.lab.load.Lane;
-import org.harbinger.runtime.NettyTransport;
 
 /** The threads that send a load's plain searches. Each has its own connections to every server. */
 public final class PlainLanes implements AutoCloseable {
@@ -47,7 +46,7 @@ public final class PlainLanes implements AutoCloseable {
         this.routing = new Routing(servers, sending.client() == Sending.Client.PLAIN_ROUTED);
         this.tally = tally;
         this.keys = keys;
-        loops = NettyTransport.newEventLoops(THREADS, sending.threads());
+        loops = Polling.newLoops(THREADS, sending.threads());
         lanes = Stream.generate(loops::next)
                 .limit(sending.threads())
                 .<Lane>map(loop -> new PlainLane(this, loop, onBug))

@@ -1,5 +1,6 @@
 package org.harbinger.lab.speed;
 
+import org.harbinger.lab.plain.PlainLanes;
 import org.harbinger.lab.report.Latency;
 
 /**
@@ -17,10 +18,10 @@ public record LoadUse(
 
     private static final double MOST_BUSY = 0.8;
 
-    /** The load's compilers are left out of the busiest thread, since no query queues behind them. */
+    /** Compilers are left out of the busiest thread, since no query queues behind them. So are lanes, which poll. */
     public static LoadUse of(Use process, double queriesPerSecond, Latency lateMs, long withoutConnection) {
         double busiest = process.threads().entrySet().stream()
-                .filter(pool -> !Use.isCompiler(pool.getKey()))
+                .filter(pool -> !Use.isCompiler(pool.getKey()) && !pool.getKey().equals(PlainLanes.THREADS))
                 .mapToDouble(pool -> pool.getValue().busiest())
                 .max()
                 .orElse(0);

@@ -51,6 +51,8 @@ public final class Curve {
     private static final int HALVINGS = 3;
 
     /**
+     * All that was timed.
+     *
      * @param warming the steps after the first minute, up to the first in which the servers were warm
      * @param spells every try of each
      */

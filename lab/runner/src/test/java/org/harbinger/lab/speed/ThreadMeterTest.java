@@ -45,8 +45,9 @@ class ThreadMeterTest {
 
     @ParameterizedTest
     @CsvSource({
-        "lane, 0.5, 0.3, false",
-        "lane, 0.9, 0.3, true",
+        "driver, 0.5, 0.3, false",
+        "lane, 1, 0.3, false",
+        "driver, 0.9, 0.3, true",
         "lane, 0.1, 1.5, true",
         "C2 CompilerThre, 1, 0.3, false"
     })
