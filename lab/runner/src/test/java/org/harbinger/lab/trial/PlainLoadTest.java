@@ -195,7 +195,7 @@ class PlainLoadTest {
     }
 
     private String serve(HttpHandler handler) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 100);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 100);
         server.createContext("/", exchange -> {
             asked.add(exchange.getRequestURI().toString());
             handler.handle(exchange);
