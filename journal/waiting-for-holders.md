@@ -48,7 +48,7 @@ In each case the old servers have the same files and messages as a cluster that 
 | Had removed the survivor | Any cluster that has replaced a server | The recovery is void for them, so they [discard nothing](naming-histories.md). |
 | Start beside the survivor on an old copy, with no mark | A power cut of all. Every disk within reach is then an old one, which is beyond the fault model. | As in the first row |
 
-`SuccessionTest.shouldGiveNoOutdatedAnswerFromLostServersThatKeptRunningWhileCutOff` shows the first row, and is expected to fail.
+`LeftBehindTest.shouldGiveNoOutdatedAnswerFromLostServersThatKeptRunningWhileCutOff` shows the first row, and is expected to fail.
 
 ## Containers
 

@@ -8,4 +8,4 @@
 
 **Fix.** A process that wakes after 30 s asks too. See [the wait for holders](../waiting-for-holders.md).
 
-**Test.** `SuccessionTest.shouldMakeLostServersWaitThatWereOnlyPaused`
+**Test.** `LeftBehindTest.shouldMakeLostServersWaitThatWereOnlyPaused`

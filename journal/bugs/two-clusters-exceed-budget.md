@@ -8,4 +8,4 @@
 
 **Fix.** The old cluster elects no leader, and so reads nothing. See [the wait for holders](../waiting-for-holders.md).
 
-**Test.** `SuccessionTest.shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted`
+**Test.** `LeftBehindTest.shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted`

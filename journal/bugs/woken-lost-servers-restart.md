@@ -8,4 +8,4 @@
 
 **Fix.** The file is not stamped while the server is unsure. The time is read before that check, so a pause between the check and the write does no harm.
 
-**Test.** `SuccessionTest.shouldMakeLostServersWaitThatRestartSoonAfterWaking`
+**Test.** `LeftBehindTest.shouldMakeLostServersWaitThatRestartSoonAfterWaking`

@@ -663,11 +663,9 @@ paths:
         finished, answers that touch a stuck shard are incomplete, and requests about the sensors of stuck groups wait. If the metadata
         is stuck, that holds for all of them. If it fails, send it again. With no lost
         servers, it also ends a wait after a power cut when the status says so, and then forces and loses nothing.
-        If the metadata itself must be forced, that replaces the operator's token with `new_token`. Without a token that is new,
-        such a request gets a 409 that names `new_token`, and forces nothing. Save the token before you send it. Until the
-        recovery has finished, the old token still works for this request and for the status.
-        If only a minority of the servers is left, they become a new cluster, whose gateways stay paused until this request
-        or a later one has `old_cluster_stopped`.
+        Only groups that cannot elect a leader are forced. The metadata is forced only if most of all servers answer from their own
+        data, and its other voters are no quorum. Otherwise the request changes nothing, and gets a 409 whose `parameter` is `rescue`.
+        Forcing the metadata turns every key off until it is confirmed.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryInput"}}}
@@ -1458,14 +1456,11 @@ components:
       required: [lost_servers]
       properties:
         lost_servers: {type: array, items: {type: string}}
-        new_token: {type: string, minLength: 32, maxLength: 256, description: A random token that this cluster has never had}
-        old_cluster_stopped: {type: boolean, default: false, description: "The lost servers are stopped, and cannot start on their data folders"}
     Recovery:
       type: object
-      required: [done, new_token_in_force]
+      required: [done]
       properties:
         done: {type: array, items: {type: string}}
-        new_token_in_force: {type: boolean, description: Whether the request's `new_token` is now the operator's token}
     RestoreBasis:
       type: object
       required: [cluster, epoch, incomplete, kinds_with_max_age]

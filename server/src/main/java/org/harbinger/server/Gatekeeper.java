@@ -3,7 +3,6 @@ package org.harbinger.server;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,7 +11,6 @@ import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.audit.wire.UsageCount.Figure;
 import org.harbinger.index.metadata.ApiKey;
-import org.harbinger.index.metadata.OperatorTokens;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.server.http.HttpFront;
 import org.harbinger.server.http.Route;
@@ -223,7 +221,7 @@ final class Gatekeeper implements HttpFront.Guard {
         return key;
     }
 
-    /** Refuses an {@code Authorization} header unless it holds the token with that hash, or another that {@code access} allows. */
+    /** Refuses an {@code Authorization} header unless it holds the token with that hash, or a stand-in for it. */
     void checkOperator(Route.Access access, String expected, @Nullable String authorization) {
         if (authorization == null || !isBearer(authorization)) {
             throw unauthorized("Authorization", "this needs the operator's token, as 'Authorization: Bearer TOKEN'");
@@ -231,10 +229,7 @@ final class Gatekeeper implements HttpFront.Guard {
         String token = authorization.substring(BEARER.length()).strip();
         // Hashes are compared, so the time taken says nothing of the token.
         String given = Secrets.hash(token);
-        List<String> replaced = access == Route.Access.RECOVERING_OPERATOR
-                ? OperatorTokens.replacedByRecovery(node.topology())
-                : List.of();
-        if (!standsFor(given, expected) && replaced.stream().noneMatch(hash -> standsFor(given, hash))) {
+        if (!standsFor(given, expected)) {
             String hint = Secrets.looksLikeApiKey(token) ? "; it looks like an API key, which goes in " + API_KEY : "";
             String message = "that is not the operator's token" + hint;
             // The operator works on cut-off servers in a recovery, and must learn that they want another token.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.harbinger.server.http.Route.Access.APP;
 import static org.harbinger.server.http.Route.Access.OPERATOR;
-import static org.harbinger.server.http.Route.Access.RECOVERING_OPERATOR;
 
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -64,7 +63,7 @@ class GatekeeperTest {
         assertThat(withKey("made meanwhile")).isEqualTo(503);
         assertThat(withToken(APP, "first")).isEqualTo(503);
         assertThat(withToken(OPERATOR, "made meanwhile")).isEqualTo(503);
-        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(200);
+        assertThat(withToken(OPERATOR, "first")).isEqualTo(200);
         assertThat(status(APP, "Accept", "*/*")).isEqualTo(200);
 
         sim.runFor(Duration.ofMillis(1_100));
@@ -99,24 +98,20 @@ class GatekeeperTest {
     }
 
     @Test
-    void shouldTakeTheTokenThatARecoveryReplacedOnlyToFinishIt() {
+    void shouldKeepTheTokenThroughARecoveryOfTheMetadataAndTurnTheKeysOff() {
         machines.subList(1, 3).forEach(Machine::losePower);
         sim.runFor(Duration.ofSeconds(20));
         assertThat(withKey("secret")).as("while the map has no majority").isEqualTo(200);
 
-        CompletableFuture<?> recovery = node.admin().forceRecovery(List.of("s1", "s2"), Secrets.hash("second"), true);
-        while (withToken(OPERATOR, "first") != 401) {
-            assertThat(recovery).isNotDone();
-            sim.runFor(Duration.ofMillis(10));
+        CompletableFuture<?> recovery = node.admin().forceRecoveryOfCopies(List.of("s1", "s2"));
+        while (!recovery.isDone()) {
+            assertThat(withToken(OPERATOR, "first")).isEqualTo(200);
+            sim.runFor(Duration.ofMillis(100));
         }
-        assertThat(withToken(APP, "first")).isEqualTo(401);
-        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(200);
-        assertThat(withToken(RECOVERING_OPERATOR, "second")).isEqualTo(200);
-
         await(recovery);
-        await(node.revocations().awaitSaved());
-        assertThat(withToken(RECOVERING_OPERATOR, "first")).isEqualTo(401);
-        assertThat(withToken(OPERATOR, "second")).isEqualTo(200);
+
+        assertThat(withToken(OPERATOR, "first")).isEqualTo(200);
+        assertThat(withKey("secret")).isEqualTo(503);
     }
 
     @Test

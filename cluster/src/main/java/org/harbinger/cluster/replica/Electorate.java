@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.harbinger.cluster.wire.Envelope;
 import org.harbinger.cluster.wire.Outlook;
 import org.harbinger.cluster.wire.Position;
@@ -52,6 +53,18 @@ public final class Electorate {
                 || (!active.isEmpty()
                         && survey(active, witnesses).obstacle() == null
                         && active.stream().anyMatch(candidate -> winsOnceGatesOpen(candidate, active)));
+    }
+
+    /** Whether the voters that have no replica on {@code servers} are a quorum of any membership that a whole replica allows for. */
+    public boolean hasQuorumWithout(List<String> servers) {
+        Predicate<Seat> absent = voter -> !servers.contains(voter.server()) || !replicas.containsKey(voter.server());
+        return replicas.values().stream()
+                .map(Outlook::getStanding)
+                .filter(standing -> !standing.getIncomplete())
+                .flatMap(standing -> Stream.of(standing.getCommitted(), standing.getEffective()))
+                .map(Configuration::new)
+                .flatMap(members -> Stream.concat(Stream.of(members), members.successors().stream()))
+                .anyMatch(members -> members.isQuorum(absent));
     }
 
     private boolean winsNow(String candidate) {

@@ -109,7 +109,7 @@ public interface Admin {
     CompletableFuture<ClusterStatus> status();
 
     /**
-     * The explicit way on when groups have lost their majority: each goes on from its most complete replica that can be
+     * The explicit way on when groups cannot elect a leader: each goes on from its most complete replica that can be
      * reached, without {@code lostServers}, which must be stopped. Writes that only those held are lost. The affected
      * budgets count as spent and sequence numbers jump ahead. Until it ends, writes to the stuck groups wait and
      * their answers are incomplete; an interrupted one is finished by another call. Gives a line for each thing done or found missing.
@@ -117,16 +117,8 @@ public interface Admin {
      * <p>With no lost servers, it is also the operator's confirmation to metadata that waits only because it may have gone on somewhere
      * else. That call forces nothing, and where nothing is wrong it does nothing.
      *
-     * @param newTokenHash replaces the operator's token if the metadata itself is forced. That is refused if it is empty.
-     * @param oldClusterStopped the operator's confirmation that the lost servers will not serve again. Without it, forcing the metadata
-     *     from a minority of its voters pauses the gateways. A later call with it resumes them.
-     */
-    CompletableFuture<List<String>> forceRecovery(
-            List<String> lostServers, String newTokenHash, boolean oldClusterStopped);
-
-    /**
-     * The same for a caller in this process, who has stopped the old cluster and needs no token. If the metadata is forced, nobody
-     * has the new one.
+     * <p>The metadata itself is forced only if there are enough {@link Survivors}. Otherwise the call changes nothing, and its refusal
+     * has the parameter {@code rescue}. Forcing it turns the keys off until they are confirmed.
      */
     CompletableFuture<List<String>> forceRecovery(List<String> lostServers);
 

@@ -28,7 +28,6 @@ import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Entries;
 import org.harbinger.index.metadata.MetadataCache;
 import org.harbinger.index.metadata.MetadataWatch;
-import org.harbinger.index.metadata.OperatorTokens;
 import org.harbinger.index.metadata.Recoveries;
 import org.harbinger.index.metadata.Surveys;
 import org.harbinger.index.metadata.Topology;
@@ -49,7 +48,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * EXAMINING   -> WAIVING      the metadata waits only for the operator's word
- *             -> OUTLASTING   the metadata is stuck
+ *             -> OUTLASTING   the metadata is stuck, and there are enough {@link Survivors}
  *             -> ENTERING     another group is stuck, a server is named as lost, or an earlier run left work
  *             -> DONE         there is nothing to do
  * WAIVING     -> EXAMINING    a server is named as lost, or an earlier run left work
@@ -106,10 +105,10 @@ final class ForcedRecovery {
     private final Directory directory;
     private final Announcer announcer;
     private final RecoveryFinalizer refitting;
-    private final Succession succession;
     private final List<String> lost;
-    /** Empty if the caller gave none. */
-    private final String newTokenHash;
+
+    /** Whether the servers are a rescue's copies, which can reach nobody and so may go on however few they are. */
+    private final boolean ofCopies;
 
     private final RequestArrival arrival;
     /** By group. */
@@ -132,9 +131,8 @@ final class ForcedRecovery {
             Surveys surveys,
             ShardCalls shards,
             Directory directory,
-            Succession succession,
             List<String> lost,
-            String newTokenHash) {
+            boolean ofCopies) {
         this.host = host;
         this.replicas = replicas;
         this.metadata = metadata;
@@ -143,9 +141,8 @@ final class ForcedRecovery {
         this.directory = directory;
         this.announcer = new Announcer(host, metadata, watch);
         this.refitting = new RecoveryFinalizer(host, metadata, shards, directory, announcer);
-        this.succession = succession;
         this.lost = lost;
-        this.newTokenHash = newTokenHash;
+        this.ofCopies = ofCopies;
         this.arrival = deadline().arrival();
     }
 
@@ -153,8 +150,7 @@ final class ForcedRecovery {
     CompletableFuture<List<String>> run() {
         metadata.topology().requireJoined();
         lost.forEach(metadata.topology()::requireServer);
-        return runFrom(State.EXAMINING)
-                .thenCompose(lines -> succession.conclude(lines, deadline(), this::requireCaller));
+        return runFrom(State.EXAMINING);
     }
 
     private CompletableFuture<List<String>> runFrom(State state) {
@@ -174,9 +170,7 @@ final class ForcedRecovery {
 
     private CompletableFuture<State> examine() {
         startNanos = host.clock().monotonicNanos();
-        return Futures.each(
-                        metadata.topology().serverNames(),
-                        server -> watch.consult(server).handle((_, _) -> server))
+        return Survivors.find(metadata, watch)
                 .thenCompose(_ -> Findings.take(metadata, surveys))
                 .thenCompose(found -> {
                     requireNone(lost.stream().filter(found.last()::answers).toList());
@@ -186,15 +180,32 @@ final class ForcedRecovery {
                         return CompletableFuture.completedFuture(State.WAIVING);
                     }
                     accept(found);
-                    if (found.isMetadataStuck() || OperatorTokens.isReplacementDue(metadata.topology())) {
-                        OperatorTokens.requireNew(newTokenHash, metadata.topology());
-                    }
                     if (found.isMetadataStuck()) {
-                        return CompletableFuture.completedFuture(State.OUTLASTING);
+                        return requireSurvivors().thenApply(_ -> State.OUTLASTING);
+                    } else if (hasForcedMetadata()) {
+                        return requireSurvivors().thenApply(_ -> State.ENTERING);
                     }
                     return lost.isEmpty() && found.stuck().isEmpty()
                             ? deadline().retry(metadata::refresh).thenApply(now -> endUnlessDue(now.cluster()))
                             : CompletableFuture.completedFuture(State.ENTERING);
+                });
+    }
+
+    /** Whether a recovery that is unfinished has. */
+    private boolean hasForcedMetadata() {
+        Topology seen = metadata.topology();
+        return seen.isRecovering() && Recoveries.isForced(Topology.METADATA_GROUP, seen);
+    }
+
+    private CompletableFuture<Void> requireSurvivors() {
+        return ofCopies
+                ? Futures.done()
+                : Survivors.find(metadata, watch).thenAccept(left -> {
+                    requireCaller(left.newest());
+                    left.requireMostServers();
+                    if (found().isMetadataStuck()) {
+                        left.requireEnoughVoters(found().last());
+                    }
                 });
     }
 
@@ -253,8 +264,7 @@ final class ForcedRecovery {
 
     private CompletableFuture<State> stopMetadata() {
         GroupEntry group = found().stuck().getFirst();
-        return succession
-                .countSeats(answering(), deadline())
+        return requireSurvivors()
                 .thenCompose(_ -> replicas.stop(group.getId(), found().last().holders(group))
                         .exceptionally(failure -> {
                             throw notRecovered(group, failure);
@@ -276,12 +286,12 @@ final class ForcedRecovery {
         return (found().isGone(group) ? foundEmptyMetadata() : CompletableFuture.completedFuture(holders))
                 .thenCompose(servers -> revive(group, servers, newestCopy.toByteString()))
                 .thenCompose(_ -> deadline().retry(metadata::refresh))
-                .thenCompose(revived -> {
+                .thenApply(revived -> {
                     if (!survivors.containsKey(Topology.METADATA_GROUP)) {
-                        return CompletableFuture.completedFuture(State.ENTERING);
+                        return State.ENTERING;
                     }
                     epoch = revived.epoch();
-                    return succession.inform(revived).thenApply(_ -> State.SPREADING);
+                    return State.SPREADING;
                 });
     }
 
@@ -306,16 +316,13 @@ final class ForcedRecovery {
     private CompletableFuture<State> enter() {
         boolean wasStuck = found().isMetadataStuck();
         return beginEpoch(outset(), wasStuck ? List.of() : found().stuck())
-                .thenApply(_ -> wasStuck || Recoveries.isForced(Topology.METADATA_GROUP, metadata.topology())
-                        ? State.SPREADING
-                        : State.FORCING);
+                .thenApply(_ -> wasStuck || hasForcedMetadata() ? State.SPREADING : State.FORCING);
     }
 
     private Outset outset() {
         return Outset.newBuilder()
                 .addAllLostServers(lost)
                 .setWallMs(directory.civilMillis())
-                .setReplacesToken(true)
                 .build();
     }
 
@@ -333,14 +340,15 @@ final class ForcedRecovery {
                         deadline(),
                         seen -> List.of(Entries.of(UnconfirmedKeys.turnOff(Recoveries.heldBy(epoch, seen)))))
                 .thenCompose(this::saveOnSurvivors)
-                .thenCompose(_ -> replaceToken())
                 .thenCompose(_ -> examineAgain());
     }
 
     /** Each is asked, and most of all servers are enough: one full disk among a thousand must not stop a recovery. */
     private CompletableFuture<Void> saveOnSurvivors(Topology forced) {
-        List<String> servers = answering();
-        int needed = Math.min(servers.size(), forced.servers().size() / 2 + 1);
+        // Servers may have joined since the takeover. The lost ones do not know of them, and would not ask them.
+        List<String> known = found().last().serverNames();
+        List<String> servers = known.stream().filter(found().last()::answers).toList();
+        int needed = ofCopies ? 1 : known.size() / 2 + 1;
         Set<String> unsaved = new ConcurrentSkipListSet<>(servers);
         return deadline()
                 .retry(() -> Futures.each(
@@ -352,29 +360,6 @@ final class ForcedRecovery {
                                 throw RetryDeadline.notYet("these servers have not saved the recovery: " + unsaved);
                             }
                         }));
-    }
-
-    /**
-     * This is a step of its own, so that the caller is judged by the revived metadata. Its log may end in a replacement that no
-     * server had heard of, and the token that this replaced must not choose the next.
-     */
-    private CompletableFuture<Void> replaceToken() {
-        if (!OperatorTokens.isReplacementDue(metadata.topology())) {
-            return Futures.done();
-        }
-        return editWhileTokenIsDue(seen -> succession.precautions(epoch, seen))
-                .thenCompose(_ -> editWhileTokenIsDue(seen -> OperatorTokens.replace(epoch, seen, newTokenHash)))
-                .thenCompose(announcer::announce);
-    }
-
-    private CompletableFuture<Topology> editWhileTokenIsDue(Function<Topology, List<Entry>> change) {
-        return metadata.edit(deadline(), seen -> {
-            if (!OperatorTokens.isReplacementDue(seen)) {
-                return List.of();
-            }
-            arrival.requireToken(seen.operatorTokenHash());
-            return change.apply(seen);
-        });
     }
 
     /** A group that changed between the two looks, that is still electing, or that the metadata had forgotten, waits a round. */
@@ -468,12 +453,6 @@ final class ForcedRecovery {
         return Objects.requireNonNull(findings);
     }
 
-    private List<String> answering() {
-        return metadata.topology().serverNames().stream()
-                .filter(found().last()::answers)
-                .toList();
-    }
-
     /** A step that gives something up. */
     private CompletableFuture<Topology> editAsCaller(Function<Topology, List<Entry>> change) {
         return metadata.edit(deadline(), seen -> {
@@ -482,12 +461,10 @@ final class ForcedRecovery {
         });
     }
 
-    /** Refuses unless the caller's token is in force, or else the next that the caller chose. */
+    /** Refuses unless the caller's token is in force. */
     private void requireCaller(Topology seen) {
         try {
-            if (!seen.operatorTokenHash().equals(newTokenHash)) {
-                arrival.requireToken(seen.operatorTokenHash());
-            }
+            arrival.requireToken(seen.operatorTokenHash());
         } catch (Refusal replaced) {
             throw epoch == 0 ? replaced : replaced.inDoubt();
         }

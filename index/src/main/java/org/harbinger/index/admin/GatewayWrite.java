@@ -16,17 +16,17 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.Entry;
 import org.harbinger.index.metadata.wire.OldCluster;
+import org.harbinger.index.metadata.wire.Repairs;
 
 /**
  * Gateways to be saved in one step. Two clusters would each spend a sensor's whole budget, and cancel each other's arms, so
- * a restore pauses gateways. Those it holds, and it resumes no others. A recovery from a minority does the same, with a list of its own.
+ * a restore pauses gateways. Those it holds, and it resumes no others.
  *
  * @param held the ids of those among them that are held once they are saved
- * @param heldByRecovery the same for a recovery
  */
-record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldByRecovery) {
+record GatewayWrite(List<Gateway> gateways, Set<String> held) {
     private GatewayWrite() {
-        this(new ArrayList<>(), new TreeSet<>(), new TreeSet<>());
+        this(new ArrayList<>(), new TreeSet<>());
     }
 
     /** The operator's, as in {@link Admin#changeGateways}. */
@@ -39,19 +39,14 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
                 "cannot be added: the limit is " + Admin.MAX_GATEWAYS + " in a cluster");
         GatewayWrite write = new GatewayWrite();
         Set<String> heldBefore = heldIn(seen);
-        Set<String> heldByRecoveryBefore = heldByRecoveryIn(seen);
         for (Gateway one : asked) {
             Gateway here = seen.gateway(one.id());
             boolean isNew = here == null;
             boolean staysPaused = one.paused() && !toldToPause.contains(one.id());
             if (isNew && !one.paused() && seen.cluster().getRepairs().getPausesNewGateways()) {
                 write.hold(one);
-            } else if (here == null || (!here.relays() && !one.paused())) {
-                write.addUnlessOldClusterMayRun(one, seen);
-            } else if (staysPaused && heldBefore.contains(one.id())) {
+            } else if (!isNew && staysPaused && heldBefore.contains(one.id())) {
                 write.hold(one);
-            } else if (staysPaused && heldByRecoveryBefore.contains(one.id())) {
-                write.holdForRecovery(one);
             } else {
                 write.gateways.add(one);
             }
@@ -78,7 +73,7 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         for (Gateway one : saved) {
             Gateway here = seen.gateway(one.id());
             if (here == null && mayRun) {
-                write.addUnlessOldClusterMayRun(one, seen);
+                write.gateways.add(one);
             } else if (here == null) {
                 write.hold(one);
             } else if (silent.contains(one.id())) {
@@ -86,32 +81,12 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
                     write.hold(here);
                 }
             } else if (!one.paused() && mayRun && heldBefore.contains(one.id())) {
-                write.addUnlessOldClusterMayRun(withPaused(here, false), seen);
+                write.gateways.add(withPaused(here, false));
             } else if (!one.paused() && !mayRun && !here.paused()) {
                 write.hold(here);
             }
         }
         return write;
-    }
-
-    /** The entries that note that the old cluster may still run, and pause every gateway that could be asked for a reading. */
-    static List<Entry> leavingOldCluster(Topology seen, ClusterEntry.Builder cluster) {
-        GatewayWrite write = new GatewayWrite();
-        seen.gateways().stream().filter(GatewayWrite::isRead).forEach(write::holdForRecovery);
-        cluster.getRepairsBuilder().mergeOldCluster(OldCluster.getDefaultInstance());
-        return write.entries(seen, cluster);
-    }
-
-    /** The entries that undo {@link #leavingOldCluster}. */
-    static List<Entry> oldClusterStopped(Topology seen) {
-        GatewayWrite write = new GatewayWrite();
-        Set<String> waiting = heldByRecoveryIn(seen);
-        seen.gateways().stream()
-                .filter(gateway -> waiting.contains(gateway.id()))
-                .forEach(gateway -> write.gateways.add(withPaused(gateway, false)));
-        ClusterEntry.Builder cluster = seen.cluster().toBuilder();
-        cluster.getRepairsBuilder().clearOldCluster();
-        return write.entries(seen, cluster);
     }
 
     MetadataWriter.Edit edit(Topology seen) {
@@ -142,10 +117,7 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         SharedGateways.note(gateways, cluster);
         Predicate<String> isOutdated = id -> ids.contains(id) || seen.gateway(id) == null;
         if (cluster.getRepairs().hasOldCluster()) {
-            Set<String> waiting = heldByRecoveryIn(seen);
-            waiting.removeIf(isOutdated);
-            waiting.addAll(heldByRecovery);
-            cluster.getRepairsBuilder().setOldCluster(OldCluster.newBuilder().addAllPausedGateways(waiting));
+            forgetResumed(cluster.getRepairsBuilder(), seen);
         }
         Set<String> heldAfter = heldIn(seen);
         heldAfter.removeIf(isOutdated);
@@ -163,25 +135,17 @@ record GatewayWrite(List<Gateway> gateways, Set<String> held, Set<String> heldBy
         return entries;
     }
 
-    private void addUnlessOldClusterMayRun(Gateway gateway, Topology seen) {
-        if (isRead(gateway) && seen.cluster().getRepairs().hasOldCluster()) {
-            holdForRecovery(gateway);
+    /** A recovery by 0.4.0 may have paused gateways. They are shared, so each is resumed as after a restore. */
+    private static void forgetResumed(Repairs.Builder repairs, Topology seen) {
+        Set<String> shared = Set.copyOf(repairs.getSharedGatewaysList());
+        List<String> paused = repairs.getOldCluster().getPausedGatewaysList().stream()
+                .filter(id -> shared.contains(id) && seen.gateway(id) != null)
+                .toList();
+        if (paused.isEmpty()) {
+            repairs.clearOldCluster();
         } else {
-            gateways.add(gateway);
+            repairs.setOldCluster(OldCluster.newBuilder().addAllPausedGateways(paused));
         }
-    }
-
-    private void holdForRecovery(Gateway gateway) {
-        gateways.add(withPaused(gateway, true));
-        heldByRecovery.add(gateway.id());
-    }
-
-    private static boolean isRead(Gateway gateway) {
-        return gateway.relays() && !gateway.paused();
-    }
-
-    private static Set<String> heldByRecoveryIn(Topology seen) {
-        return new TreeSet<>(seen.cluster().getRepairs().getOldCluster().getPausedGatewaysList());
     }
 
     private void hold(Gateway gateway) {

@@ -260,31 +260,17 @@ public final class MetadataAdmin implements Admin {
 
     @Override
     public CompletableFuture<List<String>> forceRecovery(List<String> lostServers) {
-        return forceRecovery(
-                lostServers, "no token, since version " + metadata.topology().version(), true);
-    }
-
-    @Override
-    public CompletableFuture<List<String>> forceRecovery(
-            List<String> lostServers, String newTokenHash, boolean oldClusterStopped) {
-        Succession succession = new Succession(metadata, watch, restores, oldClusterStopped);
-        return Futures.attempt(() -> new ForcedRecovery(
-                        host,
-                        replicas,
-                        metadata,
-                        watch,
-                        surveys,
-                        shards,
-                        directory,
-                        succession,
-                        lostServers,
-                        newTokenHash)
-                .run());
+        return recover(lostServers, false);
     }
 
     @Override
     public CompletableFuture<List<String>> forceRecoveryOfCopies(List<String> lostServers) {
-        return forceRecovery(lostServers);
+        return recover(lostServers, true);
+    }
+
+    private CompletableFuture<List<String>> recover(List<String> lost, boolean ofCopies) {
+        return Futures.attempt(() ->
+                new ForcedRecovery(host, replicas, metadata, watch, surveys, shards, directory, lost, ofCopies).run());
     }
 
     @Override

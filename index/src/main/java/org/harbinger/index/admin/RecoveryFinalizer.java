@@ -120,8 +120,7 @@ record RecoveryFinalizer(
                         .thenCompose(_ -> metadata.edit(deadline(), seen -> ending(epoch, seen, done)))
                         .thenCompose(ended -> announcer
                                 .announce(ended)
-                                .thenApply(_ ->
-                                        RecoveryReport.lines(ended.cluster().getRepairs(), firstEpoch, done))));
+                                .thenApply(_ -> RecoveryReport.lines(ended, firstEpoch, done))));
     }
 
     private CompletableFuture<Reconciliation> refit(Topology held, List<Seen> all) {

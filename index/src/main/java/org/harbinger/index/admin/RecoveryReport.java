@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.harbinger.index.directory.Reconciliation;
+import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.harbinger.index.metadata.wire.Forced;
 import org.harbinger.index.metadata.wire.Loss;
 import org.harbinger.index.metadata.wire.Recovery;
@@ -18,11 +20,6 @@ import org.slf4j.LoggerFactory;
 final class RecoveryReport {
     static final String WAY_ON =
             "Restore a backup. To go on without one, and import the sensors again, first run: harbinger restore --abandon";
-    static final String NEW_CLUSTER = "A recovery from a minority of the servers has made this a new cluster."
-            + " The old one may still be running, so the gateways are paused, and no sensor is read.";
-    static final String WAY_TO_RESUME =
-            "Make sure that the lost servers are stopped, and cannot start on their data folders."
-                    + " Then run: harbinger servers recover --old-cluster-stopped";
 
     private static final Logger LOG = LoggerFactory.getLogger(RecoveryReport.class);
     private static final int MOST_NAMED = 1_000;
@@ -35,7 +32,8 @@ final class RecoveryReport {
      *
      * @param firstEpoch that of this recovery's first run
      */
-    static List<String> lines(Repairs repairs, long firstEpoch, Reconciliation done) {
+    static List<String> lines(Topology ended, long firstEpoch, Reconciliation done) {
+        Repairs repairs = ended.cluster().getRepairs();
         List<String> lines = forced(repairs.getRecovery(), repairs.getRecovery().getEpoch() != firstEpoch);
         lines.add("Every group has a leader. The directory agrees with the shards, and relearnt " + done.relearnt()
                 + " ids.");
@@ -44,6 +42,9 @@ final class RecoveryReport {
         }
         if (!done.missing().isEmpty()) {
             lines.add(named("These sensors are missing", done.missing()));
+        }
+        if (!UnconfirmedKeys.in(ended).isEmpty()) {
+            lines.add("The API keys are off, since the metadata may have lost a revocation. " + UnconfirmedKeys.WAY_ON);
         }
         if (repairs.hasLoss()) {
             lines.add(describe(repairs.getLoss()) + " " + WAY_ON);

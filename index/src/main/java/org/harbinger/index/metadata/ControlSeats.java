@@ -60,19 +60,23 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
     }
 
     /** The servers that answered with a whole replica of the metadata. */
-    public List<String> intact() {
+    private List<String> intact() {
         return replies.keySet().stream()
                 .filter(server -> replyOf(server).getMetadataVotersCount() > 0)
                 .sorted()
                 .toList();
     }
 
-    /** Whether the silent servers can never go on by themselves, now that {@code informed} have saved a recovery. */
-    public boolean shutOutTheRest(Collection<String> informed) {
-        return !informed.isEmpty()
-                && isMajority(replies.keySet(), newest.serverNames())
-                && intact().stream()
-                        .allMatch(seat -> isMajority(informed, replyOf(seat).getMetadataVotersList()));
+    /** The cluster's servers that answered from the folders that they had, unless a mark shows one to be an old copy or rescued. */
+    public List<String> onOwnData() {
+        List<String> intact = intact();
+        long due = MarkedGeneration.of(newest).number();
+        return newest.servers().stream()
+                .filter(server -> replies.containsKey(server.name())
+                        && (intact.contains(server.name()) || hasSameFolder(server))
+                        && replyOf(server.name()).getMarkedGeneration() <= due)
+                .map(Server::name)
+                .toList();
     }
 
     private Optional<String> doubtOfMarks() {
@@ -134,12 +138,15 @@ public record ControlSeats(Topology newest, Map<String, WatchReply> replies) {
      */
     private boolean mayHaveForgotten(Server server) {
         WatchReply reply = replyOf(server.name());
-        boolean sameFolder = server.folder() == 0
-                ? !newest.membersOf(Topology.METADATA_GROUP).contains(server.name())
-                : server.folder() == reply.getServer().getFolder();
         boolean markVouches = reply.getMarkedGeneration() > 0
                 && reply.getMarkedGeneration() == MarkedGeneration.of(newest).number();
-        return !(sameFolder || markVouches) || reply.getEpoch() > newest.epoch();
+        return !(hasSameFolder(server) || markVouches) || reply.getEpoch() > newest.epoch();
+    }
+
+    private boolean hasSameFolder(Server server) {
+        return server.folder() == 0
+                ? !newest.membersOf(Topology.METADATA_GROUP).contains(server.name())
+                : server.folder() == replyOf(server.name()).getServer().getFolder();
     }
 
     private WatchReply replyOf(String server) {

@@ -79,8 +79,6 @@ public final class Revocations {
     private static boolean revokes(Topology before, Topology after) {
         return before.version() != after.version()
                 && (!before.operatorTokenHash().equals(after.operatorTokenHash())
-                        || !OperatorTokens.replacedByRecovery(after)
-                                .containsAll(OperatorTokens.replacedByRecovery(before))
                         || before.cluster().getKeysOffEpoch() != after.cluster().getKeysOffEpoch()
                         || (servesAnonymous(before) && !servesAnonymous(after))
                         || MetadataFile.isLeap(before.version(), after.version())

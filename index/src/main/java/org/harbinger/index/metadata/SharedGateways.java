@@ -8,7 +8,7 @@ import org.harbinger.index.metadata.wire.ClusterEntry;
 import org.harbinger.index.metadata.wire.Entry;
 
 /**
- * The gateways that were paused during a restore, or after a recovery from a minority. Their sensors' ledgers refill here while another cluster may read them, so every
+ * The gateways that were paused during a restore, or by an earlier release's recovery from a minority. Their sensors' ledgers refill here while another cluster may read them, so every
  * budget must count as spent again before one is resumed, by whatever command. A sensor that leaves one loses its ledger, and if
  * it goes to another that is paused, that is shared too.
  */

@@ -22,7 +22,7 @@ class LostContactsTest {
         List.of("s0", "s1").forEach(server -> cluster.machine(server).crash());
         cluster.start("s2");
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
 
         assertWholeIfComplete(cluster, dock);
     }

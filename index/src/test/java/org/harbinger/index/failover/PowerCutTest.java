@@ -208,7 +208,7 @@ class PowerCutTest {
     void shouldWaitForTheWipedSurvivorOfTwoHoweverSoonTheOtherReturns() {
         create(2);
         cluster.machine("s0").crash();
-        cluster.await(cluster.admin().forceRecovery(List.of("s0")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0")));
         cluster.machine("s1").crash();
         cluster.machine("s1").disk().wipe();
 
@@ -240,7 +240,7 @@ class PowerCutTest {
         create(3);
         List<String> lost = List.of("s0", "s1");
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.runSeconds(10);
 
         restart(cluster, List.of("s2"), 0);

@@ -82,7 +82,7 @@ class EarlierClusterTest {
         cluster.running().forEach(server -> cluster.machine(server).crash());
         MetadataWaits.startAfter(cluster, EMPTIED, 0);
         if (wiped.size() > 1) {
-            cluster.await(cluster.admin().forceRecovery(List.of()));
+            cluster.await(cluster.admin().forceRecoveryOfCopies(List.of()));
         }
         cluster.settle();
         cluster.assertHolds(saved);

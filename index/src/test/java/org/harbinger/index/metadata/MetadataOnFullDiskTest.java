@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import org.harbinger.api.Gateway;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ class MetadataOnFullDiskTest {
     @Test
     void shouldJoinASurvivorBesideALostSeedThatCannotSetItsDataAside() {
         site.boxes.subList(1, 3).forEach(box -> box.machine.losePower());
-        site.await(sound.node.admin().forceRecovery(List.of("s1", "s2"), "recovered", true));
+        Minorities.recoverAsEarlierRelease(site.sim, sound.node, List.of("s1", "s2"), "recovered");
         full.machine.disk().setFull(true);
         full.start(Site.seedsOf(site.boxes));
         site.runSeconds(10);

@@ -51,7 +51,7 @@ class PushesAcrossLivesTest {
         List<String> lost = List.of("s0", "s1");
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.runSeconds(10);
         PushedReading later = PushedReading.of("d", 12, cluster.sim.nowMillis() - 1_000);
 

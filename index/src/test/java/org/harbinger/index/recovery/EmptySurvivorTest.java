@@ -28,7 +28,7 @@ class EmptySurvivorTest {
         cluster.machine("s1").crash();
         cluster.runSeconds(10);
 
-        List<String> log = cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        List<String> log = cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
         cluster.runSeconds(5);
 
         Answer answer = cluster.search("s2", TestCluster.everything());

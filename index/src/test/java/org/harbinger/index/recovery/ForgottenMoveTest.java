@@ -98,7 +98,7 @@ class ForgottenMoveTest implements Radio {
         List<String> lost = List.of("s0", "s1");
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         assertThat(read(MOVED).reading()).isNull();
     }
@@ -157,7 +157,7 @@ class ForgottenMoveTest implements Radio {
         List<String> lost = List.of("s0", "s1");
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         assertThat(read(unknown).reading()).isNull();
     }

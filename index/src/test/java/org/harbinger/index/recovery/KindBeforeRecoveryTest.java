@@ -24,7 +24,7 @@ class KindBeforeRecoveryTest {
         cluster.sim.runUntil(() -> cluster.node("s2").topology().kind(NOISE.name()) != null, Duration.ofSeconds(5));
         LOST.forEach(server -> cluster.machine(server).losePower());
 
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(LOST));
 
         cluster.assertHolds(sensors);
     }
@@ -34,7 +34,7 @@ class KindBeforeRecoveryTest {
         cluster.settle();
         LOST.forEach(server -> cluster.machine(server).losePower());
 
-        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        CompletableFuture<?> recovery = cluster.admin().forceRecoveryOfCopies(LOST);
         cluster.sim.runUntil(() -> cluster.node().topology().isRecovering(), Duration.ofMinutes(1));
         CompletableFuture<?> added = cluster.admin().putKind(NOISE);
         cluster.await(recovery);

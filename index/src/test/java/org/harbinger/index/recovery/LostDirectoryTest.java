@@ -66,7 +66,7 @@ class LostDirectoryTest {
         List<String> lost = partitionApartFromMetadata().orElseThrow();
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(2);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
     }
 
     private Optional<List<String>> partitionApartFromMetadata() {

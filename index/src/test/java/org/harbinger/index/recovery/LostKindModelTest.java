@@ -42,7 +42,7 @@ class LostKindModelTest {
 
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(2);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.runSeconds(30);
 
         assertThat(cluster.await(cluster.registry().kindModel(KIND)).size()).isEqualTo(model.size());

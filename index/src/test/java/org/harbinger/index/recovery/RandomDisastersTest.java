@@ -224,13 +224,7 @@ class RandomDisastersTest {
     private CompletableFuture<?> forceRecovery() {
         String server = traffic.anyServer();
         tell("recover on " + server + " without " + lost);
-        return cluster.node(server)
-                .admin()
-                .forceRecovery(
-                        List.copyOf(lost),
-                        "no token, since version "
-                                + cluster.node(server).topology().version(),
-                        !confirmsLate);
+        return cluster.node(server).admin().forceRecoveryOfCopies(List.copyOf(lost));
     }
 
     private boolean isRecovering() {

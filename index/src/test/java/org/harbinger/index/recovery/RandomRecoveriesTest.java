@@ -19,6 +19,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TestCluster.Transmission;
 import org.harbinger.index.admin.ClusterStatus;
@@ -127,7 +128,7 @@ class RandomRecoveriesTest {
     private List<String> recover(List<String> lost) {
         if (random.nextBoolean()) {
             String server = anyServer();
-            CompletableFuture<?> first = cluster.node(server).admin().forceRecovery(lost);
+            CompletableFuture<?> first = cluster.node(server).admin().forceRecoveryOfCopies(lost);
             cluster.sim.runUntil(
                     () -> first.isDone() || cluster.node(server).topology().isRecovering(), Duration.ofMinutes(1));
             work(random.nextInt(1 << random.nextInt(1, 15)));
@@ -138,8 +139,7 @@ class RandomRecoveriesTest {
             }
         }
         for (int tries = 1; ; tries++) {
-            CompletableFuture<List<String>> run =
-                    cluster.node(anyServer()).admin().forceRecovery(lost);
+            CompletableFuture<List<String>> run = Minorities.recoverEitherWay(cluster.node(anyServer()), lost);
             for (int step = 0; step < 2_000 && !run.isDone(); step++) {
                 work(200);
             }

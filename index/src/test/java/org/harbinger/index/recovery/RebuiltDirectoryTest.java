@@ -70,7 +70,7 @@ class RebuiltDirectoryTest {
         String device = sensors.getFirst().id();
         cluster.await(cluster.registry().put(sensors.get(0).withDevice(device, 20)));
         loseThePartition();
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.await(cluster.admin().markRestore(false));
 
         assertThat(cluster.refusal(cluster.registry().put(sensors.get(1).withDevice(device, 11))))
@@ -83,7 +83,7 @@ class RebuiltDirectoryTest {
         Sensor sensor = sensors.getFirst();
         cluster.await(cluster.registry().delete(sensor.id()));
         loseThePartition();
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.await(cluster.admin().markRestore(false));
         cluster.runSeconds(60);
 
@@ -121,7 +121,7 @@ class RebuiltDirectoryTest {
         loseThePartition();
 
         recoverWhileAClientKeepsSaving(List.of(moved));
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         cluster.transmissions.clear();
         long endNanos = cluster.sim.nowNanos() + Duration.ofMinutes(59).toNanos();
@@ -147,7 +147,7 @@ class RebuiltDirectoryTest {
                 .put(Sensor.of(sensor.id(), KIND, sensor.gateway(), sensor.lat() + 1e-4, sensor.lon()));
         cluster.sim.runFor(Duration.ofNanos(movingMicros * 1_000L));
         loseThePartition();
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.await(cluster.admin().markRestore(false));
         cluster.await(cluster.registry().put(sensor));
         cluster.runSeconds(600);
@@ -163,7 +163,7 @@ class RebuiltDirectoryTest {
 
     /** The client repeats its write after each 503, as the manual tells it to, until that is acknowledged. */
     private void recoverWhileAClientKeepsSaving(List<Sensor> rows) {
-        CompletableFuture<List<String>> recovery = cluster.admin().forceRecovery(lost);
+        CompletableFuture<List<String>> recovery = cluster.admin().forceRecoveryOfCopies(lost);
         long startNanos = cluster.sim.nowNanos();
         CompletableFuture<?> attempt;
         int tries = 0;

@@ -57,7 +57,7 @@ class RecoveredDirectoryTest {
 
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(2);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.runSeconds(30);
 
         assertSavesWhatItAcknowledges(cluster, removed);

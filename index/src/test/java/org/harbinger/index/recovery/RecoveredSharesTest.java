@@ -65,7 +65,7 @@ class RecoveredSharesTest {
         LOST.forEach(server -> cluster.machine(server).losePower());
         cluster.start("s2");
         cluster.runSeconds(5);
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(LOST));
     }
 
     private int contacts() {

@@ -31,7 +31,7 @@ class RecoveredTombstoneTest {
         List.of("s0", "s1").forEach(server -> cluster.machine(server).crash());
         cluster.start("s2");
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
         cluster.await(cluster.registry().put(dock));
         keepAsking(dock, Duration.ofHours(1));
 

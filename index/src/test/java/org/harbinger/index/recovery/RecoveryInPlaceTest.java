@@ -22,6 +22,7 @@ import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.harbinger.index.metadata.wire.Recovery;
 import org.harbinger.sim.SimDisk;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -116,6 +117,17 @@ class RecoveryInPlaceTest {
         cluster.await(cluster.admin().forceRecovery(step == Step.FINISHED ? List.of() : lost));
 
         assertThat(UnconfirmedKeys.in(cluster.node().topology())).containsExactly(KEY);
+    }
+
+    /** The replacement joins as soon as the metadata has a leader, and the survivors are then only half of the servers. */
+    @Test
+    void shouldFinishBesideAReplacementThatWaitsToJoin() {
+        lose(3);
+        startAfter(cluster, List.of("s3"), 0);
+
+        cluster.await(cluster.admin().forceRecovery(lost));
+
+        cluster.assertHolds(acknowledged);
     }
 
     /** Cuts the power of all at that step. Gives the server that has taken over, or else the first that has stopped. */

@@ -40,7 +40,7 @@ class RecoveryStateTest {
         TestCluster cluster = new TestCluster(1, 3);
         List<Sensor> sensors = cluster.register(120);
         loseTwo(cluster);
-        cluster.admin().forceRecovery(LOST);
+        cluster.admin().forceRecoveryOfCopies(LOST);
         assertThat(cluster.sim.runUntil(() -> hasSurvivors(cluster.node().topology()), Duration.ofMinutes(1)))
                 .isTrue();
         cluster.machine("s2").losePower();
@@ -87,7 +87,7 @@ class RecoveryStateTest {
         TestCluster cluster = new TestCluster(1, 3);
         List<Sensor> sensors = cluster.register(20);
         loseTwo(cluster);
-        cluster.admin().forceRecovery(LOST);
+        cluster.admin().forceRecoveryOfCopies(LOST);
         assertThat(cluster.sim.runUntil(() -> hasSurvivors(cluster.node().topology()), Duration.ofMinutes(1)))
                 .isTrue();
         LOST.forEach(server -> cluster.machine(server).disk().wipe());
@@ -114,7 +114,7 @@ class RecoveryStateTest {
         LOST.forEach(server -> cluster.machine(server).crash());
         cluster.start("s2");
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(LOST));
 
         long version = cluster.await(cluster.registry().put(TestCluster.sensor("d0", random)))
                 .version();
@@ -209,7 +209,7 @@ class RecoveryStateTest {
         LOST.forEach(server -> cluster.machine(server).crash());
         cluster.start("s2");
         cluster.runSeconds(5);
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(LOST));
         assertThat(cluster.listAll()).isEmpty();
 
         assertThat(cluster.refusal(cluster.admin().endRestore("", BackupMark.NONE, epoch))
@@ -232,7 +232,8 @@ class RecoveryStateTest {
                 .toList();
         lost.forEach(server -> cluster.machine(server).crash());
 
-        assertThat(cluster.await(cluster.admin().forceRecovery(lost))).anyMatch(line -> line.contains("starts empty"));
+        assertThat(cluster.await(cluster.admin().forceRecoveryOfCopies(lost)))
+                .anyMatch(line -> line.contains("starts empty"));
 
         // Metadata that was forced cannot show that no sensor was added after the backup.
         assertThat(restore(cluster, sensors)).first().asString().startsWith("Sensors may still be missing");
@@ -254,13 +255,13 @@ class RecoveryStateTest {
         cluster.await(cluster.admin().drain(drained, true));
         cluster.runSeconds(60);
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         assertThat(restore(cluster, sensors)).isEmpty();
         cluster.runSeconds(60);
 
         assertThat(cluster.status().groups()).allMatch(group -> group.copies() == 2);
         cluster.machine(survivor).crash();
-        cluster.await(cluster.admin().forceRecovery(List.of(survivor)));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of(survivor)));
         cluster.assertHolds(sensors);
     }
 
@@ -301,7 +302,7 @@ class RecoveryStateTest {
                         .setParent(before.shardAt(KIND, 0).group())));
         MetadataCache metadata = FieldSupport.extraction().fieldValue("metadata", MetadataCache.class, cluster.node());
 
-        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        CompletableFuture<?> recovery = cluster.admin().forceRecoveryOfCopies(LOST);
         // A leader of 0.3.0 writes only the child, so its plan does not conflict with the recovery's changes.
         cluster.await(metadata.when(
                         now -> now.cluster().getRepairs().getRecovery().getGroupsCount() > 1)

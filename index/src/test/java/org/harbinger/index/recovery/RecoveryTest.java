@@ -131,7 +131,7 @@ class RecoveryTest {
         assertThat(status.problems().getFirst().action()).contains("recover --lost s0,s1");
         assertThat(cluster.refusal(cluster.admin().forceRecovery(List.of("s0"))).code())
                 .isEqualTo(Code.CONFLICT);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
         cluster.assertHolds(sensors);
         cluster.runSeconds(5);
         assertThat(cluster.status().groups()).allMatch(group -> group.members().equals(List.of("s2")));
@@ -167,7 +167,7 @@ class RecoveryTest {
 
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(2);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         assertThat(cluster.await(cluster.admin().markRestore(false))).isEqualTo(surviving.size() < sensors.size());
         cluster.assertHolds(surviving);
@@ -191,7 +191,7 @@ class RecoveryTest {
 
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.runSeconds(2);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         for (String server : cluster.running()) {
             assertThat(cluster.search(server, TestCluster.everything()).complete())

@@ -21,7 +21,7 @@ class RequestDuringWriteOffTest {
         List<Sensor> sensors = cluster.register(20);
         cluster.settle();
         List.of("s0", "s1").forEach(lost -> cluster.machine(lost).losePower());
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
         cluster.start("s0");
         Registry registry = cluster.node("s0").registry();
         List<CompletableFuture<?>> requests = List.of(

@@ -13,6 +13,7 @@ import org.harbinger.api.Answer;
 import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.harbinger.index.directory.Registry.Registered;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Two servers lose power while the third is away, and the operator forces a recovery from the third. When the power is
+ * Two servers lose power while the third is away, and an earlier release forces a recovery from the third. When the power is
  * back, the two start by themselves on their folders, as the systemd unit has them do.
  */
 class ReturningLostServerTest {
@@ -101,7 +102,7 @@ class ReturningLostServerTest {
         cluster.sim.network().isolate(cluster.machine("s2"));
         cluster.runSeconds(12);
         LOST.forEach(server -> cluster.machine(server).losePower());
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        recover(LOST);
 
         LOST.forEach(cluster::start);
         writeIfPossible("s0");
@@ -113,14 +114,20 @@ class ReturningLostServerTest {
 
     @Test
     void shouldWriteNobodyOffWhoIsBackBeforeTheMapIsForced() {
-        cluster.settle();
-        LOST.forEach(server -> cluster.machine(server).losePower());
-        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        CompletableFuture<?> recovery = recoverWithoutTheFirst();
         cluster.runSeconds(20);
-        LOST.forEach(cluster::start);
+        cluster.start("s0");
 
         assertThat(cluster.refusal(recovery)).hasMessageContaining("still answer");
         assertThat(cluster.node().topology().epoch()).isZero();
+    }
+
+    private CompletableFuture<?> recoverWithoutTheFirst() {
+        cluster.settle();
+        cluster.runSeconds(10);
+        cluster.machine("s0").crash();
+        MetadataWaits.restart(cluster, cluster.running(), 0);
+        return cluster.admin().forceRecovery(List.of("s0"));
     }
 
     @Test
@@ -187,7 +194,7 @@ class ReturningLostServerTest {
         LOST.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::crash);
         cluster.start("s2");
         cluster.runSeconds(15);
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        recover(LOST);
 
         Duration back = Duration.ofNanos(stoppedNanos - cluster.sim.nowNanos());
         LOST.forEach(server -> cluster.machine(server).clock().jump(back));
@@ -198,9 +205,7 @@ class ReturningLostServerTest {
     /** Their next stop would count from then, and pass for a restart. */
     @Test
     void shouldWriteNobodyOffWhoRanForAWhileBeforeTheMapIsForced() {
-        cluster.runSeconds(10);
-        LOST.forEach(server -> cluster.machine(server).crash());
-        CompletableFuture<?> recovery = cluster.admin().forceRecovery(LOST);
+        CompletableFuture<?> recovery = recoverWithoutTheFirst();
         cluster.runSeconds(15);
         cluster.start("s0");
         cluster.runSeconds(6);
@@ -262,12 +267,16 @@ class ReturningLostServerTest {
         }
     }
 
+    private void recover(List<String> named) {
+        Minorities.recoverAsEarlierRelease(cluster, named, "hash at " + cluster.sim.nowNanos());
+    }
+
     private void recoverFrom(String survivor) {
         lost = cluster.running();
         lost.forEach(server -> cluster.machine(server).losePower());
         cluster.start(survivor);
         cluster.runSeconds(60);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        recover(lost);
     }
 
     private void writeWhileTheSurvivorIsAway(String survivor) {
@@ -309,7 +318,7 @@ class ReturningLostServerTest {
         LOST.forEach(server -> cluster.machine(server).losePower());
         cluster.start("s2");
         cluster.runSeconds(15);
-        cluster.await(cluster.admin().forceRecovery(LOST));
+        recover(LOST);
         cluster.runSeconds(30);
         assertListsEachOnce("s2");
     }

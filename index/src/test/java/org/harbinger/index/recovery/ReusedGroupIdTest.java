@@ -31,7 +31,7 @@ class ReusedGroupIdTest {
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.sim.network().heal();
         cluster.runSeconds(12);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         cluster.runSeconds(60);
 
         CompletableFuture<Void> added = cluster.admin().putKind(new Kind("second", "", Family.COUNT, 0, 10));

@@ -7,6 +7,7 @@ import java.util.List;
 import org.harbinger.api.Answer;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RequestArrival.Terms;
@@ -18,7 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Servers that have no right to the cluster try to go on, while its real servers are paused or stopped. */
+/**
+ * Servers that have no right to the cluster try to go on, while its real servers are paused or stopped. A minority is refused.
+ * An earlier release took it, so the folders that it made must still do no harm.
+ */
 class RivalHistoriesTest {
     private final TestCluster cluster = new TestCluster(1, 3);
     private List<Sensor> sensors = cluster.register(20);
@@ -30,7 +34,7 @@ class RivalHistoriesTest {
         List<String> lost = List.of("s1", "s2");
         cluster.settle();
         lost.forEach(server -> cluster.machine(server).losePower());
-        cluster.await(cluster.admin().forceRecovery(lost, "real", true));
+        Minorities.recoverAsEarlierRelease(cluster, lost, "real");
         startAfter(cluster, List.of("s3", "s4"), 0);
         if (removed) {
             lost.forEach(server -> cluster.await(cluster.admin().removeServer(server)));
@@ -73,9 +77,11 @@ class RivalHistoriesTest {
         cluster.await(cluster.admin().setOperatorTokenHash("missed"));
         lost.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::pause);
         startAfter(cluster, List.of("s2"), 0);
+        Minorities.assertRefused(cluster.sim, cluster.node(), lost);
         cluster.await(new RequestArrival(cluster.clock("s2"), 0, _ -> {}, Terms.NONE)
                 .byCredentials(true)
-                .during(() -> cluster.admin().forceRecovery(lost, "real", true)));
+                .during(() -> cluster.admin().forceRecoveryOfCopies(lost)));
+        cluster.await(cluster.admin().setOperatorTokenHash("real"));
         sensors = cluster.register(21);
 
         lost.forEach(
@@ -110,7 +116,7 @@ class RivalHistoriesTest {
     void shouldNotGoOnFromASurvivorsCopyWhoseSeedsWereRemovedAndAddedAgain() {
         List<String> others = List.of("s1", "s2");
         others.forEach(server -> cluster.machine(server).losePower());
-        cluster.await(cluster.admin().forceRecovery(others, "real", true));
+        Minorities.recoverAsEarlierRelease(cluster, others, "real");
         cluster.runSeconds(20);
         others.forEach(server -> cluster.await(cluster.admin().removeServer(server)));
         SimDisk.Image whenAlone = cluster.machine("s0").disk().copy();
@@ -157,7 +163,7 @@ class RivalHistoriesTest {
         cluster.await(cluster.admin().setOperatorTokenHash("real"));
         cluster.running().forEach(server -> cluster.machine(server).losePower());
         startAfter(cluster, List.of("s2"), 0);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1"), "rival", true));
+        Minorities.recoverAsEarlierRelease(cluster, List.of("s0", "s1"), "rival");
 
         startAfter(cluster, List.of("s3"), 0);
 
@@ -169,7 +175,12 @@ class RivalHistoriesTest {
         real = cluster.running();
         real.stream().map(cluster::machine).forEach(reboots ? Machine::losePower : Machine::pause);
         startAfter(cluster, rivals, 0);
-        cluster.await(cluster.admin().forceRecovery(named, "rival", true));
+        if (rivals.size() > named.size()) {
+            // They are most of the cluster that they know. Only an earlier release can have left so many behind.
+            cluster.await(cluster.admin().forceRecovery(named));
+        } else {
+            Minorities.recoverAsEarlierRelease(cluster, named, "rival");
+        }
         real.forEach(
                 reboots ? cluster::start : server -> cluster.machine(server).resume());
         cluster.runSeconds(30);

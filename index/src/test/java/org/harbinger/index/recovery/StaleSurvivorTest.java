@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.Group;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
@@ -53,7 +54,7 @@ class StaleSurvivorTest {
         site.sim.network().isolate(stale.machine);
         stale.start(Site.seedsOf(first));
         site.runSeconds(10);
-        site.await(stale.node.admin().forceRecovery(List.of("s0", "s1"), "recovered", true));
+        Minorities.recoverAsEarlierRelease(site.sim, stale.node, List.of("s0", "s1"), "recovered");
         site.sim.network().heal();
         if (reboot) {
             added.forEach(box -> box.start(Site.seedsOf(added)));

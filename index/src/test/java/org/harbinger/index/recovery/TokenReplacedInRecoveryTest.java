@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.harbinger.api.Refusal;
+import org.harbinger.index.MetadataWaits;
 import org.harbinger.index.TestCluster;
+import org.harbinger.index.TokenHolder;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.calls.RequestArrival.Terms;
 import org.harbinger.index.metadata.Topology;
@@ -30,7 +32,7 @@ class TokenReplacedInRecoveryTest {
         cluster.runSeconds(40);
         Topology before = cluster.node().topology();
 
-        CompletableFuture<?> recovery = recoverWithPresentToken(stopped, false);
+        CompletableFuture<?> recovery = recoverWithPresentToken(stopped);
         cluster.runSeconds(1);
         var _ = cluster.admin().setOperatorTokenHash("next"); // Its reply waits for the stuck shard.
 
@@ -39,21 +41,25 @@ class TokenReplacedInRecoveryTest {
     }
 
     @Test
-    void shouldResumeNoGatewayOnceTheCallersTokenIsReplaced() {
+    void shouldStopNoReplicaOfTheMetadataForATokenThatAnySurvivorKnowsToBeReplaced() {
         cluster.settle();
-        List<String> lost = cluster.running().subList(1, 5);
-        lost.forEach(server -> cluster.machine(server).losePower());
-        cluster.await(cluster.admin().forceRecovery(lost, "first", false));
+        cluster.machine("s2").losePower();
+        cluster.runSeconds(2);
+        cluster.await(cluster.node("s3").admin().setOperatorTokenHash("next"));
+        cluster.runSeconds(2);
+        cluster.running().forEach(server -> cluster.machine(server).losePower());
+        MetadataWaits.startAfter(cluster, List.of("s2", "s3", "s4"), 0);
 
-        CompletableFuture<?> recovery = recoverWithPresentToken(List.of(), true);
-        cluster.await(cluster.admin().setOperatorTokenHash("next"));
+        Refusal refusal = cluster.refusal(
+                TokenHolder.FIRST.at(cluster.node("s2"), node -> node.admin().forceRecovery(List.of("s0", "s1"))));
 
-        assertThat(cluster.refusal(recovery).code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
-        assertThat(cluster.node().topology().cluster().getRepairs().hasOldCluster())
-                .isTrue();
+        assertThat(refusal.code()).isEqualTo(Refusal.Code.UNAUTHORIZED);
+        MetadataWaits.startAfter(cluster, List.of("s0", "s1"), 0);
+        cluster.settle();
+        assertThat(cluster.node().topology().epoch()).isZero();
     }
 
-    private CompletableFuture<?> recoverWithPresentToken(List<String> lost, boolean oldClusterStopped) {
+    private CompletableFuture<?> recoverWithPresentToken(List<String> lost) {
         String present = cluster.node().topology().operatorTokenHash();
         Consumer<String> check = hash -> {
             if (!hash.equals(present)) {
@@ -61,6 +67,6 @@ class TokenReplacedInRecoveryTest {
             }
         };
         return new RequestArrival(cluster.node().clock(), 0, check, Terms.NONE)
-                .during(() -> cluster.admin().forceRecovery(lost, "", oldClusterStopped));
+                .during(() -> cluster.admin().forceRecovery(lost));
     }
 }

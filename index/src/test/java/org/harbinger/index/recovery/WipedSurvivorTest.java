@@ -9,6 +9,7 @@ import org.harbinger.api.GenerationFence;
 import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.TokenHolder;
 import org.harbinger.runtime.Disk;
@@ -95,7 +96,7 @@ class WipedSurvivorTest {
     /** Gives the survivor's disk as it was when the others were lost. */
     private SimDisk.Image recoverAndStop() {
         SimDisk.Image before = loseTwo();
-        cluster.await(cluster.admin().forceRecovery(LOST, OPERATOR.hash(), true));
+        Minorities.recoverAsEarlierRelease(cluster, LOST, OPERATOR.hash());
         goOnAndStop();
         return before;
     }

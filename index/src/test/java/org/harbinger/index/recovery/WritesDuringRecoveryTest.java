@@ -33,7 +33,7 @@ class WritesDuringRecoveryTest {
         cluster.runSeconds(2);
 
         List<String> removed = new ArrayList<>();
-        CompletableFuture<?> recovery = cluster.admin().forceRecovery(lost);
+        CompletableFuture<?> recovery = cluster.admin().forceRecoveryOfCopies(lost);
         while (!recovery.isDone() && sensors.hasNext()) {
             String id = sensors.next().id();
             cluster.registry().delete(id).thenRun(() -> removed.add(id));

@@ -8,10 +8,11 @@ import java.util.List;
 import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.geo.Cells;
+import org.harbinger.index.Rescues;
 import org.harbinger.index.TestCluster;
-import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.ShardRange;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.rescue.Rescue;
 import org.harbinger.runtime.Disk;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -62,11 +63,10 @@ class WrittenOffFilesTest {
         }
         cluster.machine(reader).crash();
 
-        List<String> others = startAlone(reader);
-        cluster.await(cluster.admin().forceRecovery(others));
-        cluster.await(cluster.admin().markRestore(false));
+        Rescues.File file =
+                Rescues.await(cluster.sim, Rescues.start(cluster, List.of(reader), Rescue.Aim.PLAIN_BACKUP));
 
-        assertThat(cluster.listAll()).extracting(Registered::sensor).containsAll(ofShard);
+        assertThat(file.sensors()).containsAll(ofShard);
         assertThat(cluster.marks).containsEntry(reader, realMark);
     }
 
@@ -76,7 +76,7 @@ class WrittenOffFilesTest {
         stopAll();
         List<String> others = startAlone(lost.getFirst());
 
-        assertThat(cluster.refusal(cluster.admin().forceRecovery(others)))
+        assertThat(cluster.refusal(cluster.admin().forceRecoveryOfCopies(others)))
                 .hasMessageContaining("no replica of the metadata");
     }
 

@@ -148,7 +148,7 @@ class BackupCoverageTest {
 
     private void lose(List<String> lost) {
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         assertThat(cluster.node().topology().cluster().getRepairs().getLoss().getUnnamed())
                 .isTrue();
     }

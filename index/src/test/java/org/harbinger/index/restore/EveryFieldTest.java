@@ -198,7 +198,7 @@ class EveryFieldTest {
     void aForcedRecoveryForgetsOnlyWhatMayBeOutOfDate() {
         List<String> lost = List.of("s1", "s2");
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         assertChangedAtMost(cluster, DOUBTED + "carried.reading");
     }

@@ -104,7 +104,7 @@ class RandomRestoresTest {
         lost.forEach(server -> cluster.machine(server).crash());
         cluster.start(servers.getFirst());
         cluster.runSeconds(3);
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
         look();
         cluster.await(cluster.registry().putAll(sensors));
         cluster.await(cluster.admin().markRestore(false));

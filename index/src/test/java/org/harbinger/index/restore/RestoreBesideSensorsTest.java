@@ -42,7 +42,7 @@ class RestoreBesideSensorsTest {
         push(12, cluster.sim.nowMillis());
         List<String> lost = List.of("s1", "s2");
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
 
         backup.restoreInto(cluster);
 

@@ -180,7 +180,7 @@ class SuccessiveClustersTest {
     private static void recover(TestCluster cluster) {
         List<String> lost = List.of("s1", "s2");
         lost.forEach(server -> cluster.machine(server).crash());
-        cluster.await(cluster.admin().forceRecovery(lost));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(lost));
     }
 
     private static long change(TestCluster cluster) {

@@ -29,7 +29,7 @@ class ForeignCursorTest {
             old.machine("s1").crash();
             old.machine("s2").crash();
             old.runSeconds(10);
-            old.await(old.admin().forceRecovery(List.of("s1", "s2")));
+            old.await(old.admin().forceRecoveryOfCopies(List.of("s1", "s2")));
         }
         Query next = QUERY.withCursor(old.search("s0", QUERY).nextCursor());
         TestCluster replacement = replacement();

@@ -205,7 +205,7 @@ class WrongClockAtStartTest {
         List<String> lost = List.of("s1", "s2");
         lost.forEach(server -> cluster.machine(server).crash());
 
-        cluster.await(cluster.node("s0").admin().forceRecovery(lost));
+        cluster.await(cluster.node("s0").admin().forceRecoveryOfCopies(lost));
 
         Topology after = cluster.await(cluster.admin().currentTopology());
         long nowSeconds = cluster.sim.nowMillis() / 1_000;

@@ -11,6 +11,7 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.VersionRange;
 import org.harbinger.cluster.Group;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.Site;
 import org.harbinger.index.Site.Box;
 import org.harbinger.index.TestCluster;
@@ -245,7 +246,7 @@ class MissedFinalizingTest {
 
     private void recover() {
         start(away);
-        site.await(away.node.admin().forceRecovery(List.of("s0", "s1"), "recovered", true));
+        Minorities.recoverAsEarlierRelease(site.sim, away.node, List.of("s0", "s1"), "recovered");
     }
 
     private void start(Box box) {

@@ -204,7 +204,7 @@ class RollingUpgradeTest {
         lost.forEach(box -> box.machine.crash());
         survivor.start(Site.seedsOf(three.boxes));
         three.runSeconds(10);
-        three.await(survivor.node.admin().forceRecovery(List.of("s0", "s1")));
+        three.await(survivor.node.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
 
         lost.forEach(box -> box.start(Site.seedsOf(three.boxes)));
         three.runSeconds(90);

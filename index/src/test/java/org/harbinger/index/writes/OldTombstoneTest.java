@@ -26,7 +26,7 @@ class OldTombstoneTest {
         cluster.machine("s1").crash();
         cluster.start("s2");
         cluster.runSeconds(10);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
         cluster.await(cluster.registry().put(dock));
         demandFor(3_600);
 

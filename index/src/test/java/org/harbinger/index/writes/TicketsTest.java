@@ -286,7 +286,7 @@ class TicketsTest {
         List.of("s0", "s1").forEach(server -> cluster.machine(server).crash());
         cluster.start("s2");
         cluster.runSeconds(12);
-        cluster.await(cluster.admin().forceRecovery(List.of("s0", "s1")));
+        cluster.await(cluster.admin().forceRecoveryOfCopies(List.of("s0", "s1")));
 
         for (String held : List.of(known, lost)) {
             assertThat(cluster.refusal(send(held, 1, node -> node.registry().delete("dock"))))

@@ -35,7 +35,7 @@ final class Dispatcher implements AutoCloseable {
         String caller = switch (access) {
             case ANYONE -> HttpFront.STRANGER;
             case APP, PUSHER -> request.caller();
-            case OPERATOR, RECOVERING_OPERATOR -> ApiKey.OPERATOR;
+            case OPERATOR -> ApiKey.OPERATOR;
         };
         if (!slots.tryTake(caller, access)) {
             throw Refusal.overloaded();

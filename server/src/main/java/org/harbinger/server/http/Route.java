@@ -23,12 +23,10 @@ public record Route(
         APP,
         /** Keys that may push readings, and the operator. */
         PUSHER,
-        OPERATOR,
-        /** The operator, also with a token that an unfinished recovery has replaced. */
-        RECOVERING_OPERATOR;
+        OPERATOR;
 
         public boolean isOperatorOnly() {
-            return this == OPERATOR || this == RECOVERING_OPERATOR;
+            return this == OPERATOR;
         }
     }
 

@@ -43,7 +43,7 @@ public final class ClusterRoutes {
         return List.of(
                 Route.onLoop("GET /healthz", ANYONE, _ -> ok()),
                 Route.onLoop("GET /readyz", ANYONE, this::readiness).taking("caught_up"),
-                Route.of("GET /v1/status", Route.Access.RECOVERING_OPERATOR, _ -> status()),
+                Route.of("GET /v1/status", Route.Access.OPERATOR, _ -> status()),
                 Route.of(
                         "GET /v1/settings",
                         OPERATOR,

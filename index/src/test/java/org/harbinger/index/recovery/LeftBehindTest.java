@@ -3,12 +3,12 @@ package org.harbinger.index.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.harbinger.index.MetadataWaits.startAfter;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Sensor;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.Minorities;
 import org.harbinger.index.TestCluster;
 import org.harbinger.knownbugs.KnownBug;
 import org.harbinger.sim.SimDisk;
@@ -16,37 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recovery from a majority of the seats shuts the rest out. One from a minority makes a new cluster, which reads no sensor at first. */
-class SuccessionTest {
-    private static final String COMMAND = "harbinger servers recover --old-cluster-stopped";
-
+/** Servers that a recovery has left behind start or wake again. Only an earlier release can have left most of them behind. */
+class LeftBehindTest {
     private final TestCluster cluster = new TestCluster(1, 5);
     private final List<Sensor> sensors = cluster.register(20);
 
     @Test
-    void shouldReadNoSensorAfterARecoveryFromAMinorityUntilTheOldClusterHasStopped() {
-        List<String> report = cluster.await(recover(lose(3), false));
-
-        assertThat(report.getLast()).endsWith(COMMAND);
-        assertThat(cluster.status().problems())
-                .anyMatch(problem -> problem.action().endsWith(COMMAND));
-        cluster.assertHolds(sensors);
-        assertThat(sensorsReadAfter(280)).isZero();
-
-        cluster.await(recover(List.of(), true));
-
-        assertThat(sensorsReadAfter(5))
-                .as("the old cluster may have read them until now")
-                .isZero();
-        assertThat(sensorsReadAfter(280)).isEqualTo(sensors.size());
-        assertThat(cluster.status().problems())
-                .noneMatch(problem -> problem.action().endsWith(COMMAND));
-    }
-
-    @Test
-    void shouldHaveGatewaysRefuseTheOldClusterEvenWhileTheyArePaused() {
+    void shouldHaveGatewaysRefuseTheOldCluster() {
         List<String> lost = lose(4);
-        cluster.await(recover(lost, false));
+        recover(lost);
         cluster.runSeconds(5);
         cluster.machine("s4").losePower();
 
@@ -63,7 +41,7 @@ class SuccessionTest {
     @Test
     void shouldLetTheOldClusterReadNothingThroughGatewaysThatHaveRestarted() {
         List<String> lost = lose(4);
-        cluster.await(recover(lost, true));
+        recover(lost);
         cluster.machine("s4").losePower();
         TestCluster.GATEWAYS.forEach(id -> cluster.gateway(id).crash());
         TestCluster.GATEWAYS.forEach(cluster::startGateway);
@@ -81,7 +59,7 @@ class SuccessionTest {
         lost.subList(0, paused).forEach(server -> cluster.machine(server).pause());
         lost.subList(paused, 4).forEach(server -> cluster.machine(server).crash());
         cluster.sim.network().isolate(cluster.machine("s4")); // Or its frames would wait for them.
-        cluster.await(recover(lost, true));
+        recover(lost);
         cluster.machine("s4").losePower();
         cluster.sim.network().heal();
 
@@ -106,7 +84,7 @@ class SuccessionTest {
         List<String> lost = cluster.running().subList(0, 4);
         lost.forEach(server -> cluster.machine(server).pause());
         cluster.sim.network().isolate(cluster.machine("s4"));
-        cluster.await(recover(lost, true));
+        recover(lost);
         cluster.machine("s4").losePower();
         cluster.sim.network().heal();
 
@@ -127,7 +105,7 @@ class SuccessionTest {
         cluster.settle();
         List<String> lost = cluster.running().subList(0, 4);
         cluster.sim.network().isolate(cluster.machine("s4"));
-        cluster.await(cluster.node("s4").admin().forceRecovery(lost, "new hash", true));
+        Minorities.recoverAsEarlierRelease(cluster.sim, cluster.node("s4"), lost, "new hash");
 
         cluster.await(cluster.node("s4").registry().delete("d0"));
 
@@ -149,59 +127,13 @@ class SuccessionTest {
         assertThat(cluster.completeIds("s0")).isPresent();
     }
 
-    @Test
-    void shouldPauseNothingIfTheOperatorSaysAtOnceThatTheOldClusterHasStopped() {
-        cluster.await(recover(lose(3), true));
-
-        assertThat(paused()).isEmpty();
-    }
-
-    @Test
-    void shouldAlsoPauseNewGatewaysAndResumeNoneThatTheOperatorPaused() {
-        cluster.await(recover(lose(3), false));
-        cluster.await(cluster.admin()
-                .putGateways(List.of(
-                        new Gateway("east", "east:1", 10, false), new Gateway("north", "north:1", 1_000, true))));
-        assertThat(paused()).containsExactly("east", "north", "south");
-
-        cluster.await(recover(List.of(), true));
-
-        assertThat(paused()).containsExactly("north");
-    }
-
-    @Test
-    void shouldNotResumeGatewaysForARestoreOfItsOwnBackup() {
-        List<Gateway> saved = List.copyOf(cluster.node().topology().gateways());
-        cluster.await(recover(lose(3), false));
-
-        cluster.await(cluster.admin().markRestore(true));
-        cluster.await(cluster.admin().restoreGateways(saved, true));
-
-        assertThat(paused()).isEqualTo(TestCluster.GATEWAYS);
-    }
-
-    @Test
-    void shouldPauseTheGatewaysWhenASecondRunFinishesTheRecovery() {
-        List<String> lost = lose(3);
-        var _ = recover(lost, false);
-        cluster.sim.runUntil(
-                () -> cluster.running().stream()
-                        .anyMatch(server -> cluster.node(server).topology().isRecovering()),
-                Duration.ofMinutes(2));
-        MetadataWaits.restart(cluster, cluster.running(), 0);
-
-        cluster.await(recover(lost, false));
-
-        assertThat(paused()).isEqualTo(TestCluster.GATEWAYS);
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void shouldShutTheLostServersOutAfterARecoveryFromAMajority(boolean anotherSurvivorStarts) {
         List<String> lost = lose(2);
         SimDisk.Image before = cluster.machine("s2").disk().copy();
         MetadataWaits.powerCut(cluster, cluster.running(), 0);
-        cluster.await(recover(lost, false));
+        cluster.await(cluster.admin().forceRecovery(lost));
         assertThat(paused()).isEmpty();
         cluster.running().forEach(server -> cluster.machine(server).losePower());
         cluster.machine("s2").disk().restore(before);
@@ -225,8 +157,8 @@ class SuccessionTest {
         return lost;
     }
 
-    private CompletableFuture<List<String>> recover(List<String> lost, boolean oldClusterStopped) {
-        return cluster.admin().forceRecovery(lost, "hash at " + cluster.sim.nowNanos(), oldClusterStopped);
+    private void recover(List<String> lost) {
+        Minorities.recoverAsEarlierRelease(cluster, lost, "new hash");
     }
 
     private List<String> paused() {
