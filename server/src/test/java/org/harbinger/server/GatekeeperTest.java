@@ -134,6 +134,25 @@ class GatekeeperTest {
     }
 
     @Test
+    void shouldTellKeysToTryAgainAfterTheMetadataIsForcedUntilTheyAreConfirmed() {
+        await(node.admin().putKey(new ApiKey("bridge", Secrets.hash("pushes"), 0, "north")));
+        WatchRoute.Permit watch = gatekeeper.permitWatch(new DefaultHttpHeaders().add("X-Api-Key", "secret"));
+        machines.subList(1, 3).forEach(Machine::losePower);
+
+        await(node.admin().forceRecoveryOfCopies(List.of("s1", "s2")));
+
+        assertThat(withKey("secret")).isEqualTo(503);
+        assertThat(status(Route.Access.PUSHER, "X-Api-Key", "pushes")).isEqualTo(503);
+        assertThatThrownBy(watch::requireValid).hasMessageEndingWith("harbinger keys confirm");
+        assertThat(withKey("never made")).isEqualTo(401);
+        assertThat(status(APP, "Accept", "*/*")).isEqualTo(200);
+
+        await(node.admin().confirmKeys(null));
+        assertThat(withKey("secret")).isEqualTo(200);
+        assertThat(status(Route.Access.PUSHER, "X-Api-Key", "pushes")).isEqualTo(200);
+    }
+
+    @Test
     void shouldHoldAKeysWatchesToItsQuotaEvenAfterThatIsLowered() {
         await(node.admin().putKey(new ApiKey("app", Secrets.hash("secret"), 1.5)));
         HttpHeaders headers = new DefaultHttpHeaders().add("X-Api-Key", "secret");
