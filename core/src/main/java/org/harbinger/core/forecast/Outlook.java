@@ -1,6 +1,7 @@
 package org.harbinger.core.forecast;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -281,23 +282,30 @@ record Outlook(
     }
 
     private boolean isDuePatrol(int slot, long nowMillis) {
-        return secondsUnread(nowMillis) > Math.max(PATROL_SECONDS / 8, patrolSeconds)
-                && isOnPatrol(slot, PATROL_ONE_IN, nowMillis);
+        return secondsUnread(nowMillis) > Math.max(PATROL_SECONDS / 8, patrolSeconds) && isOnPatrol(slot, nowMillis);
     }
 
     private float secondsUnread(long nowMillis) {
         return Math.min(Math.abs(nowMillis - readMillis), Profile.HOUR_MILLIS) / 1000f;
     }
 
-    /** In neighbours' reads. A first patrol is made only once, so a district of any size gets one as large as a usual district's. */
-    static float firstPatrolWorth(int slot, int sensors, long nowMillis) {
-        return isOnPatrol(slot, Math.max(1, sensors / USUAL_PATROL), nowMillis)
-                ? PATROL_WORTH * PATROL_ONE_IN * USUAL_PATROL
-                : 0;
+    /**
+     * In neighbours' reads. A first patrol is made only once, so a district of any size gets one as large as a usual district's. One or two
+     * readings cannot show a storm, so it goes on once they have given the district an outlook. Until then its sensors take turns, in
+     * case some never answer.
+     */
+    float firstPatrolWorth(int slot, IntList slots, long nowMillis) {
+        long turn = equals(CALM) ? nowMillis / (long) (1000 * PATROL_SECONDS) : 0;
+        for (int i = 0; i < USUAL_PATROL; i++) {
+            if (slots.getInt(Math.floorMod(turn + (long) i * slots.size() / USUAL_PATROL, slots.size())) == slot) {
+                return PATROL_WORTH * PATROL_ONE_IN * USUAL_PATROL;
+            }
+        }
+        return 0;
     }
 
     /** Only a few sensors are on patrol at a time, or all would be read before the first could answer. */
-    private static boolean isOnPatrol(int slot, int oneIn, long nowMillis) {
-        return HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % oneIn == 0;
+    private static boolean isOnPatrol(int slot, long nowMillis) {
+        return HashCommon.murmurHash3(((nowMillis / (long) (1000 * PATROL_SECONDS)) << 32) | slot) % PATROL_ONE_IN == 0;
     }
 }

@@ -107,6 +107,17 @@ class ConfirmedTurnsTest {
     }
 
     @Test
+    void sentinelsAreWorthReadingUntilALikelyTurnIsConfirmed() {
+        Towns towns = new Towns(Kind.RIVER_GAUGE, LearningRules.CURRENT, 1, 0, 100);
+        towns.pushRounds(6, 1);
+
+        towns.push(new int[] {0, 1}, 0);
+        assertThat(towns.forecaster.sharedWorth(50, towns.now)).isGreaterThan(4);
+        towns.push(new int[] {2}, 0);
+        assertThat(towns.forecaster.sharedWorth(50, towns.now)).isLessThan(1);
+    }
+
+    @Test
     void aCopyKnowsWhereATurnWasConfirmed() {
         Towns towns = secondStormInTheFirstTown(Kind.RIVER_GAUGE, LearningRules.CURRENT, 60, 6);
         int[] second = towns.slotsOf(1);

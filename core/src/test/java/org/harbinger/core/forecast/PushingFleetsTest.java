@@ -33,7 +33,7 @@ class PushingFleetsTest {
         assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CURRENT)))
                 .isLessThan(0.05);
         assertThat(worst(seed -> rejectedAfterARise(seed, LearningRules.CREDULOUS)))
-                .isGreaterThan(0.25);
+                .isGreaterThan(0.4);
     }
 
     @Test

@@ -30,7 +30,31 @@ class PatrolTest {
         assertThat(rejectedTenMinutesIntoAStorm(60)).isZero();
     }
 
+    @Test
+    void aSmallDistrictPaysLittleForItAndNothingOnceNobodyAsks() {
+        readInCalm(60);
+
+        cluster.transmissions.clear();
+        cluster.runSeconds(1200);
+        assertThat(cluster.transmissions).hasSizeBetween(1, 15);
+
+        cluster.runSeconds(3 * 3600);
+        cluster.transmissions.clear();
+        cluster.runSeconds(3600);
+        assertThat(cluster.transmissions).isEmpty();
+    }
+
     private long rejectedTenMinutesIntoAStorm(int monitors) {
+        readInCalm(monitors);
+
+        cluster.reply = Radio.Reply.fresh(150);
+        cluster.transmissions.clear();
+        cluster.runSeconds(600);
+
+        return cluster.search("s0", BAD_AIR).counts().rejected();
+    }
+
+    private void readInCalm(int monitors) {
         cluster.await(cluster.admin().changeSettings(settings -> settings.withShardSensors(25_000)));
         Random random = new Random(1);
         cluster.await(cluster.registry()
@@ -47,11 +71,5 @@ class PatrolTest {
             cluster.search("s0", BAD_AIR.withThresholds(1, 0).withWaitMillis(2_000));
             cluster.runSeconds(140);
         }
-
-        cluster.reply = Radio.Reply.fresh(150);
-        cluster.transmissions.clear();
-        cluster.runSeconds(600);
-
-        return cluster.search("s0", BAD_AIR).counts().rejected();
     }
 }

@@ -30,7 +30,7 @@ class RestoreInAStormTest {
     private static final Query READ_ALL = BAD_AIR.withThresholds(1, 0).withWaitMillis(2_000);
 
     private final TestCluster old = new TestCluster(1, 1);
-    private final TestCluster heir = new TestCluster(2, 1);
+    private TestCluster heir = new TestCluster(2, 1);
 
     @Test
     void aSensorThatOnlyItsNeighboursSpokeForIsUncheckedUntilItIsRead() {
@@ -89,8 +89,10 @@ class RestoreInAStormTest {
     }
 
     /** The first read waits 260 s, and a patrol finds a storm within five minutes. The readings would last for half an hour. */
-    @Test
-    void thatStormIsFoundOnceSensorsMayBeRead() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 5, 12, 15, 17})
+    void thatStormIsFoundOnceSensorsMayBeRead(int seed) {
+        heir = new TestCluster(seed, 1);
         readAThirdAt(20);
         heir.reply = Radio.Reply.fresh(150);
 
@@ -100,8 +102,10 @@ class RestoreInAStormTest {
         assertThat(heir.search("s0", BAD_AIR).counts().rejected()).isZero();
     }
 
-    @Test
-    void soItIsWhereTheSensorsWereImportedFirst() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4, 5, 12, 15, 17})
+    void soItIsWhereTheSensorsWereImportedFirst(int seed) {
+        heir = new TestCluster(seed, 1);
         readAThirdAt(20);
         importAll();
         heir.reply = Radio.Reply.fresh(150);
