@@ -67,3 +67,7 @@ A district now needs a run of punctual readings.
 
 **Why it was taken out.** At 0.5 it failed `RampReadsTest`: a read no longer seemed to settle anything on a ramp that goes on.
 `PushingFleetsTest.norInManyOtherFleets` is an expected failure. A crest, which falls as soon as it has risen, is a little worse. During a rise 74% are unchecked for a narrow range, where 62% were. The first test's limit is back at 3%, which its own fleets only just meet.
+
+## In 0.5.0
+
+Forecasts now allow for a rise's having ended before a gauge's own last reading, and for another pace since. `norInManyOtherFleets` passes. [The entry on confirmed turns](confirmed-turns.md#rises-among-gauges-that-push) has the figures.

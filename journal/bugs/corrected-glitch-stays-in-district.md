@@ -23,3 +23,6 @@ That of the flood's was 0.75, where it had been 0.84. Both leave the gauges unch
 **Cost.** Each correction in a district that has moved reads the tracks of that district, which has a few hundred. Corrections in a calm district cost nothing more.
 
 **Test.** `RetractionTest`, for docks, gauges and bays, and `lab/bugs/connectors/gbfs_corrected_glitch_stays_in_district.py`.
+
+**Looked at again for 0.5.0.** [Confirming each turn](../confirmed-turns.md) does not help here, since over a hundred wrong readings did confirm the glitch. The true flood had been read at one moment, so even before the glitch a slope that went on had 0.42 of the weight.
+The step that a retraction puts in a move's place inherits that move's confirmations. Without them the true flood fell to 0.45.

@@ -21,3 +21,5 @@ Allowing gaps but keeping to 1,000 km left 20 of the first row rejected.
 **Cost.** Scattered gauges at the rim of a wide flood are unchecked until they are read. Each hypothesis stores 16 more bytes.
 
 **Test.** `FarCitiesTest`, whose limit for the widest fleets is back at none.
+
+**Since 0.5.0,** [one rule for every turn](../confirmed-turns.md) has taken the place of this limit on forecasts.

@@ -11,3 +11,5 @@
 **Cost.** `expected` is no longer the exact mean of a very skewed forecast. Sentinels are priced as before.
 
 **Test.** `PushingFleetsTest.oneWildReadingLeavesTheOthersExpectedAtTheirOwnLevel`.
+
+**Since 0.5.0,** [one rule for every turn](../confirmed-turns.md) has taken the place of this limit on forecasts.
