@@ -60,6 +60,11 @@ public enum LearningRules {
         return this == CURRENT;
     }
 
+    /** Whether moves that cancel out say nothing of how far a sensor follows the next. */
+    boolean dropsUndoneMoves() {
+        return this == CURRENT;
+    }
+
     /** Whether readings teach anything of moves besides their own district's hypotheses. */
     boolean guardsMoves() {
         return compareTo(CREDULOUS) >= 0;

@@ -47,6 +47,9 @@ final class LevelShiftResponse extends ShiftResponse {
     /** Both fade over this last share of a period. */
     private static final float SETTLING_SHARE = 1 / 8f;
 
+    /** Moves cancel out if they end this near to where they began, as a share of their path. */
+    private static final float UNDONE_SHARE = ChangepointHypothesis.UNDO_DOUBT;
+
     private final Scale scale;
 
     // What the sensor does alone, on the scale: its expected change and its spread up to now, and its spread in a step.
@@ -224,6 +227,11 @@ final class LevelShiftResponse extends ShiftResponse {
 
     private void follow(ChangepointHypothesis hypothesis) {
         float usualBefore = hypothesis.distance(anchorMillis, fromMillis);
+        if (rules.dropsUndoneMoves()
+                && Math.abs(usualBefore) < UNDONE_SHARE * hypothesis.path(anchorMillis, fromMillis)) {
+            // What is left of moves that cancel out is error. A gain measured against it could be anything.
+            usualBefore = 0;
+        }
         float before = sizeGain * usualBefore;
         float since = sizeGain * hypothesis.distance(fromMillis, nowMillis);
         follows = hypothesis.uptake.shareAt(east, north);

@@ -44,6 +44,8 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
 
     /** As {@link #standAt} takes it. */
     int capacity;
+    /** As {@link #standAt} takes them. */
+    LearningRules rules = LearningRules.CURRENT;
     /** Of the outlook in hand. */
     long periodMillis;
 
@@ -91,8 +93,10 @@ abstract sealed class ShiftResponse permits StateShiftResponse, LevelShiftRespon
      * Call for each sensor, before {@link #lookAt}.
      *
      * @param capacity the most that a count can hold, 0 if that is unknown, or {@link #FULL_AT_RECORD}
+     * @param rules those of the reading in hand, or the current ones for a forecast
      */
-    final void standAt(District district, double lat, double lon, int capacity) {
+    final void standAt(District district, double lat, double lon, int capacity, LearningRules rules) {
+        this.rules = rules;
         this.capacity = capacity;
         where = new Place((float) lat, (float) lon, district.eastShrink());
         nearbyMeters = district.nearbyMeters;

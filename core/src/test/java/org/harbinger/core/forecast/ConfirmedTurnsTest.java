@@ -117,6 +117,26 @@ class ConfirmedTurnsTest {
         assertThat(towns.forecaster.sharedWorth(50, towns.now)).isLessThan(1);
     }
 
+    /** What a sensor did across a storm and its end says nothing of how far it follows the next. */
+    @Test
+    void aConfirmedStormAfterAnEarlierOneMovesTheRestAsFarAsItsSensorsWent() {
+        for (int seed = 0; seed < 60; seed++) {
+            Towns towns = new Towns(KINDS.get(seed % KINDS.size()), LearningRules.CURRENT, seed, 0, 60);
+            towns.pushRounds(1 + seed % 2, 0.5);
+            towns.pushRounds(2, 1);
+            towns.pushRounds(1, 0);
+            for (int slot = 0; slot < 10; slot++) {
+                towns.now += 2000;
+                towns.push(new int[] {slot}, 1);
+            }
+
+            for (int slot = 10; slot < 60; slot++) {
+                assertThat(towns.chanceAbove(slot, 0.5)).isGreaterThan(0.5);
+                assertThat(towns.chanceAbove(slot, 2)).isLessThan(0.5);
+            }
+        }
+    }
+
     @Test
     void aCopyKnowsWhereATurnWasConfirmed() {
         Towns towns = secondStormInTheFirstTown(Kind.RIVER_GAUGE, LearningRules.CURRENT, 60, 6);
