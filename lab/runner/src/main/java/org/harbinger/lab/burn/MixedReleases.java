@@ -23,6 +23,7 @@ import org.harbinger.lab.replay.SimServer;
  */
 final class MixedReleases {
     private static final long FIRST_SEED = 20_000_000;
+    private static final int MOST_LEAD_MILLIS = 100;
     private static final VersionRange OLD = ClusterVersion.SPOKEN;
     private static final VersionRange NEW = new VersionRange(OLD.newest(), OLD.newest() + 1);
 
@@ -54,9 +55,10 @@ final class MixedReleases {
         replay.rig().chooseReleasesBy(mix::choose);
         at.accept(mix.random.nextLong(Workload.DURATION_MILLIS / 2), () -> mix.decided = true);
         for (Plan.Episode episode : plan.episodes()) {
-            at.accept(episode.fromMillis() - 1, () -> mix.check(healthy.getAsBoolean()));
+            // Before the episode's first try, since a new version reaches a server only with its next frame.
+            at.accept(episode.fromMillis() - MOST_LEAD_MILLIS - 1, () -> mix.check(healthy.getAsBoolean()));
             for (Plan.Strike strike : episode.strikes()) {
-                at.accept(strike.fromMillis() - Plan.logUniform(mix.random, 1, 100), mix::tryToFinalize);
+                at.accept(strike.fromMillis() - Plan.logUniform(mix.random, 1, MOST_LEAD_MILLIS), mix::tryToFinalize);
                 at.accept(strike.toMillis() + Plan.logUniform(mix.random, 1, 10_000), mix::tryToFinalize);
             }
         }
