@@ -10,17 +10,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.harbinger.api.ClusterGeneration;
 import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Refusal;
 import org.harbinger.index.IndexNode;
 import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
+import org.harbinger.index.directory.Registry;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.directory.SavedKindModels;
 import org.harbinger.index.metadata.BackupMark;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.Loss;
+import org.harbinger.index.rescue.Rescued;
 import org.harbinger.lab.replay.Replay;
 import org.harbinger.lab.replay.SimClient;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +36,25 @@ final class Backups {
     /** The client goes on to another server when one is unavailable. */
     private static final int TRIES_OF_A_STEP = 6;
 
-    private record Backup(Topology metadata, long mark, Map<String, ByteString> kindModels, List<Registered> sensors) {
+    /** @param ofRescue its metadata then says whether it lacks sensors */
+    record Backup(
+            Topology metadata,
+            long mark,
+            Map<String, ByteString> kindModels,
+            List<Registered> sensors,
+            boolean ofRescue) {
         long highestSeq() {
             return sensors.stream()
                     .mapToLong(one -> one.reading() == null ? 0 : one.reading().seq())
-                    .max()
-                    .orElse(0);
+                    .reduce(ofRescue ? metadata.cluster().getSeqFloor() : 0, Math::max);
+        }
+
+        long highestVersion() {
+            return sensors.stream().mapToLong(Registered::version).max().orElse(1);
+        }
+
+        boolean lacksSensors() {
+            return metadata.cluster().getRestoring();
         }
 
         List<BackedUp> lines() {
@@ -79,13 +95,16 @@ final class Backups {
                                 before.kinds(),
                                 kind -> step(node -> node.registry().kindModel(kind.name()))
                                         .thenAccept(model -> kindModels.put(kind.name(), model))))
-                        .thenCompose(_ -> list(null, sensors))
+                        .thenCompose(_ -> list(
+                                cursor -> step(node -> node.registry().list(cursor, PAGE_SENSORS, true)),
+                                null,
+                                sensors))
                         .thenCompose(_ -> wholeMetadata())
                         .thenAccept(after -> {
                             if (after.epoch() != before.epoch() || after.clusterId() != before.clusterId()) {
                                 throw new Refusal(Refusal.Code.CONFLICT, "a recovery came between");
                             }
-                            latest = new Backup(before, mark.get(), kindModels, sensors);
+                            latest = new Backup(before, mark.get(), kindModels, sensors, false);
                             metadataWasForced = false;
                         }))
                 .handle((_, failure) -> {
@@ -94,40 +113,84 @@ final class Backups {
                 });
     }
 
+    /** The backup that ends a rescue. */
+    static CompletableFuture<Backup> of(Rescued rescued) {
+        Registry registry = rescued.node().registry();
+        Map<String, ByteString> kindModels = new TreeMap<>();
+        List<Registered> sensors = new ArrayList<>();
+        return Futures.inTurn(
+                        rescued.metadata().kinds(),
+                        kind -> registry.kindModel(kind.name()).thenAccept(model -> kindModels.put(kind.name(), model)))
+                .thenCompose(_ -> list(cursor -> registry.list(cursor, PAGE_SENSORS, true), null, sensors))
+                .thenApply(_ -> new Backup(rescued.metadata(), BackupMark.NONE, kindModels, sensors, true));
+    }
+
     /** Restores the latest backup, if there is one, and runs that again until it has ended. */
     void restore() {
         if (!restoring && latest != null) {
             restoring = true;
-            replay.judge().restoreBegins();
-            restore(latest);
+            restoreUntilDone(latest, false).thenRun(() -> restoring = false);
         }
     }
 
-    private void restore(Backup backup) {
+    /**
+     * Fills a new cluster, as the runbooks say. The file of a rescue goes first. The latest regular backup follows if there is no
+     * such file, or if a disaster has left sensors out of it.
+     */
+    CompletableFuture<Void> fillNewCluster(@Nullable Backup rescued, boolean afterDisaster) {
+        List<Backup> files = new ArrayList<>();
+        if (rescued != null) {
+            files.add(rescued);
+        }
+        if (latest != null && (rescued == null || (rescued.lacksSensors() && afterDisaster))) {
+            files.add(latest);
+        }
+        restoring = true;
+        metadataWasForced |= rescued != null;
+        replay.rig().moveGateways();
+        return Futures.inTurn(files, file -> restoreUntilDone(file, true)).thenRun(() -> restoring = false);
+    }
+
+    private CompletableFuture<Void> restoreUntilDone(Backup backup, boolean takesOver) {
         log.accept("the operator restores " + backup.sensors().size() + " sensors");
-        step(node -> node.admin().markRestore(true))
-                .thenCompose(_ -> step(node -> node.admin().currentTopology()))
-                .thenCompose(present -> restoreCatalog(backup, present)
-                        .thenCompose(_ -> step(node -> node.admin().beginRestore(backup.highestSeq()))
-                                .whenComplete((_, _) -> readiness.budgetsSpent()))
-                        .thenRun(() -> replay.rig().servers().forEach(server -> server.setPublished(true)))
-                        .thenCompose(_ -> step(node -> node.admin().restoreSensors(backup.lines())))
-                        .thenAccept(SimClient::requireAllSaved)
-                        .thenCompose(_ -> step(node -> node.admin().endRestore(backup.mark()))))
-                .thenCompose(missing -> abandonWhatCannotBeShown(missing).thenApply(_ -> missing))
-                .whenComplete((missing, failure) -> {
-                    if (failure == null) {
-                        restoring = false;
+        if (backup.ofRescue()) {
+            replay.judge().rescueIsRestored();
+        } else {
+            replay.judge().restoreBegins();
+        }
+        return restoreOnce(backup, takesOver)
+                .thenAccept(missing -> {
+                    if (!backup.ofRescue()) {
                         replay.judge().restoreEnds(replay.rig().simulation().nowMillis());
-                        log.accept("the restore ended " + missing);
-                    } else {
-                        log.accept("the restore failed: " + failure);
-                        replay.rig().simulation().after(BEFORE_REPEATING, () -> restore(backup));
                     }
+                    log.accept("the restore ended " + missing);
+                })
+                .exceptionallyCompose(failure -> {
+                    log.accept("the restore failed: " + failure);
+                    return Futures.after(replay.client().loop(), BEFORE_REPEATING.toNanos())
+                            .thenCompose(_ -> restoreUntilDone(backup, takesOver));
                 });
     }
 
-    /** No backup covers unnamed sensors once the metadata has been forced, so the manual has the operator give them up. */
+    private CompletableFuture<List<String>> restoreOnce(Backup backup, boolean takesOver) {
+        return step(node -> node.admin().markRestore(true))
+                .thenCompose(_ -> step(node -> node.admin().currentTopology()))
+                .thenCompose(present -> Futures.inTurn(
+                                backup.metadata().kinds(), kind -> restoreKind(kind, backup, present))
+                        .thenCompose(_ -> takesOver ? takeOver(backup) : beginOwn(backup))
+                        .thenRun(() -> replay.rig().servers().forEach(server -> server.setPublished(true)))
+                        .thenCompose(_ -> step(node -> node.admin().restoreSensors(backup.lines())))
+                        .thenAccept(SimClient::requireAllSaved)
+                        .thenCompose(_ -> backup.lacksSensors()
+                                ? step(node -> node.admin().noteMissingSensors())
+                                : Futures.done())
+                        .thenCompose(_ -> step(node -> node.admin().endRestore(backup.mark()))))
+                .thenCompose(missing -> backup.ofRescue()
+                        ? CompletableFuture.completedFuture(missing)
+                        : abandonWhatCannotBeShown(missing).thenApply(_ -> missing));
+    }
+
+    /** No backup covers unnamed sensors once the metadata has been forced or rescued, so the manual has the operator give them up. */
     private CompletableFuture<?> abandonWhatCannotBeShown(List<String> missing) {
         if (missing.isEmpty() || !metadataWasForced) {
             return Futures.done();
@@ -141,11 +204,28 @@ final class Backups {
     }
 
     /** Gateways that are new are added paused, and the second put resumes them. */
-    private CompletableFuture<?> restoreCatalog(Backup backup, Topology present) {
+    private CompletableFuture<Void> beginOwn(Backup backup) {
         List<Gateway> gateways = List.copyOf(backup.metadata().gateways());
-        return Futures.inTurn(backup.metadata().kinds(), kind -> restoreKind(kind, backup, present))
+        return step(node -> node.admin().putGateways(gateways))
                 .thenCompose(_ -> step(node -> node.admin().putGateways(gateways)))
-                .thenCompose(_ -> step(node -> node.admin().putGateways(gateways)));
+                .thenCompose(_ -> step(node -> node.admin().beginRestore(backup.highestSeq()))
+                        .whenComplete((_, _) -> readiness.budgetsSpent()));
+    }
+
+    /** As with {@code --old-cluster-stopped}, which the operator repeats while it names a gateway that does not answer. */
+    private CompletableFuture<Void> takeOver(Backup backup) {
+        List<Gateway> gateways = List.copyOf(backup.metadata().gateways());
+        ClusterGeneration old = backup.metadata().statedGeneration();
+        return step(node -> node.admin().restoreGateways(gateways, false))
+                .thenCompose(_ ->
+                        step(node -> node.admin().beginTakeOver(backup.highestSeq(), backup.highestVersion(), old)))
+                .thenCompose(_ -> step(node -> node.admin().restoreGateways(gateways, true)))
+                .whenComplete((_, _) -> readiness.budgetsSpent())
+                .thenAccept(silent -> {
+                    if (!silent.isEmpty()) {
+                        throw new Refusal(Refusal.Code.CONFLICT, "these gateways do not answer: " + silent);
+                    }
+                });
     }
 
     private CompletableFuture<?> restoreKind(Kind kind, Backup backup, Topology present) {
@@ -168,10 +248,13 @@ final class Backups {
         });
     }
 
-    private CompletableFuture<Void> list(@Nullable String cursor, List<Registered> into) {
-        return step(node -> node.registry().list(cursor, PAGE_SENSORS, true)).thenCompose(page -> {
+    private static CompletableFuture<Void> list(
+            Function<@Nullable String, CompletableFuture<Registry.Page>> pages,
+            @Nullable String cursor,
+            List<Registered> into) {
+        return pages.apply(cursor).thenCompose(page -> {
             into.addAll(page.sensors());
-            return page.next() == null ? Futures.done() : list(page.next(), into);
+            return page.next() == null ? Futures.done() : list(pages, page.next(), into);
         });
     }
 

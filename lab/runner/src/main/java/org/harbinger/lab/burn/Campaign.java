@@ -74,6 +74,7 @@ public final class Campaign {
         count("forced recoveries", steps.forced());
         count("waits for the operator", steps.waits());
         count("steps after disasters", steps.afterDisasters());
+        count("rescues", steps.rescues());
         int[] row = seedsBySize.computeIfAbsent(result.servers(), _ -> new int[4]);
         row[0]++;
         row[1] += Math.min(1, steps.forced());

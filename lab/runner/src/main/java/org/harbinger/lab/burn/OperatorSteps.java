@@ -7,13 +7,18 @@ package org.harbinger.lab.burn;
  * @param forced forced recoveries
  * @param waits steps that force nothing: telling waiting metadata to go on, or giving an empty server new seeds
  * @param afterDisasters steps of either kind from a disaster until the cluster is healthy again
+ * @param rescues how many of the forced recoveries, after disasters too, were refused and became rescues
  */
-public record OperatorSteps(int forced, int waits, int afterDisasters) {
-    static final OperatorSteps NONE = new OperatorSteps(0, 0, 0);
+public record OperatorSteps(int forced, int waits, int afterDisasters, int rescues) {
+    static final OperatorSteps NONE = new OperatorSteps(0, 0, 0, 0);
 
     OperatorSteps plus(boolean forces, boolean inDisaster) {
         return inDisaster
-                ? new OperatorSteps(forced, waits, afterDisasters + 1)
-                : new OperatorSteps(forced + (forces ? 1 : 0), waits + (forces ? 0 : 1), afterDisasters);
+                ? new OperatorSteps(forced, waits, afterDisasters + 1, rescues)
+                : new OperatorSteps(forced + (forces ? 1 : 0), waits + (forces ? 0 : 1), afterDisasters, rescues);
+    }
+
+    OperatorSteps plusRescue() {
+        return new OperatorSteps(forced, waits, afterDisasters, rescues + 1);
     }
 }

@@ -114,6 +114,11 @@ public final class Checker {
         roster.noteRestore(Write.NEVER);
     }
 
+    /** The restore of a rescue gives readings new numbers. It has every write, and so brings back nothing that was removed. */
+    public void rescueIsRestored() {
+        readings.noteRestore();
+    }
+
     /** What is removed from now on must stay so. */
     public void restoreEnds(long nowMillis) {
         roster.noteRestore(nowMillis);

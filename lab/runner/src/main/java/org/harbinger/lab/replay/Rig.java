@@ -18,6 +18,7 @@ import org.harbinger.index.NodeConfig;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.report.Judge;
 import org.harbinger.runtime.Role;
+import org.harbinger.sim.Machine;
 import org.harbinger.sim.Simulation;
 
 /**
@@ -35,6 +36,7 @@ public final class Rig {
     private final List<SimGateway> gateways = new ArrayList<>();
     private Function<SimServer, VersionRange> releases = _ -> ClusterVersion.SPOKEN;
     private int serversEver;
+    private int credentials;
 
     /** Creates the machines, and starts none of them. */
     Rig(
@@ -98,12 +100,34 @@ public final class Rig {
 
     /** A further machine with an empty disk, which is not among the {@link #servers} and which no app asks. */
     public SimServer unlistedServer(String name) {
-        return new SimServer(
-                simulation,
-                simulation.addMachine(name, Role.SERVER, LOOPS),
-                () -> configOf(name),
-                storage,
-                server -> releases.apply(server));
+        Machine machine = simulation.addMachine(name, Role.SERVER, LOOPS);
+        machine.setCredentials(credentials);
+        return new SimServer(simulation, machine, () -> configOf(name), storage, server -> releases.apply(server));
+    }
+
+    /** Does what a new {@code harbinger init} does. Servers that are added from now on reach none of the earlier ones. */
+    public void renewCredentials() {
+        credentials++;
+    }
+
+    /** Restarts each gateway that lacks the newest credentials. One that is down gets them for its next start. */
+    public void moveGateways() {
+        for (SimGateway gateway : gateways) {
+            Machine machine = gateway.machine();
+            if (machine.credentials() != credentials) {
+                machine.setCredentials(credentials);
+                if (machine.isUp()) {
+                    gateway.crash();
+                    gateway.start();
+                }
+            }
+        }
+    }
+
+    /** The sizes and the release of a server that starts now. */
+    public UnaryOperator<ClusterConfig> storageOf(SimServer server) {
+        VersionRange speaks = releases.apply(server);
+        return usual -> storage.apply(usual).speaking(speaks);
     }
 
     /** Takes a server's machine away, until it is {@link #bringBack brought back}. */
