@@ -85,7 +85,8 @@ public final class Traffic {
     /** Whether writes only change sensors that exist, so that a backup goes on holding every id. */
     public boolean keepsIds;
 
-    private final TestCluster cluster;
+    private final List<TestCluster> replaced = new ArrayList<>();
+    private TestCluster cluster;
     private final Random random;
     private final ArmedDocks radio;
     private final Map<String, Sensor> docks = new HashMap<>();
@@ -103,6 +104,12 @@ public final class Traffic {
         IntStream.range(0, SENSORS).forEach(n -> known.get(n).allow(Optional.of(sensors.get(n))));
     }
 
+    /** Goes on with a cluster that has taken the last one's place. Any server of that one which runs still gets its share. */
+    public void moveTo(TestCluster next) {
+        replaced.add(cluster);
+        cluster = next;
+    }
+
     public void run(int millis) {
         runUntil(() -> false, millis);
     }
@@ -113,6 +120,9 @@ public final class Traffic {
             int step = Math.min(left, Math.min(left, mostMillis - left) < 3_000 ? 25 : 100);
             if (!cluster.running().isEmpty()) {
                 act();
+            } else if (replaced.stream().anyMatch(old -> !old.running().isEmpty())) {
+                search(TestCluster.everything().withThresholds(0.9, 0), _ -> true);
+                write(known.get(FIRST_WRITTEN + random.nextInt(WRITTEN)));
             }
             cluster.sim.runUntil(done, Duration.ofMillis(step));
             left -= step;
@@ -170,6 +180,19 @@ public final class Traffic {
         return cluster.running().get(random.nextInt(cluster.running().size()));
     }
 
+    private String anyServerOfAnyCluster() {
+        List<String> all = new ArrayList<>(cluster.running());
+        replaced.forEach(old -> all.addAll(old.running()));
+        return all.get(random.nextInt(all.size()));
+    }
+
+    private TestCluster clusterOf(String server) {
+        return replaced.stream()
+                .filter(old -> old.machine(server) != null)
+                .findAny()
+                .orElse(cluster);
+    }
+
     private void act() {
         switch (random.nextInt(60)) {
             case 0 -> {
@@ -204,11 +227,11 @@ public final class Traffic {
     /** Without {@code inScope}, it judges only the numbers of the readings. */
     private void search(Query query, @Nullable Predicate<Sensor> inScope) {
         List<Integer> widenings = known.stream().map(one -> one.widenings).toList();
-        String server = anyServer();
+        String server = anyServerOfAnyCluster();
         List<Expected> expected = known.stream()
                 .map(one -> new Expected(Set.copyOf(one.allowed), one.seq))
                 .toList();
-        cluster.startSearch(server, query).thenAccept(answer -> {
+        clusterOf(server).startSearch(server, query).thenAccept(answer -> {
             checkNumbers(answer.rows(), expected);
             for (int n = 0; n < SENSORS && inScope != null && answer.complete(); n++) {
                 if (known.get(n).widenings == widenings.get(n)) {
@@ -258,8 +281,8 @@ public final class Traffic {
         if (next.isEmpty()) {
             one.allow(one.restorable);
         }
-        String server = anyServer();
-        IndexNode node = cluster.node(server);
+        String server = anyServerOfAnyCluster();
+        IndexNode node = clusterOf(server).node(server);
         CompletableFuture<Void> saved = next.isEmpty()
                 ? node.registry().delete(one.id).thenAccept(_ -> {})
                 : node.registry().put(next.get()).thenAccept(done -> noteVersion(one, done.version()));

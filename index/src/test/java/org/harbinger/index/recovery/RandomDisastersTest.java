@@ -13,26 +13,32 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.harbinger.api.Answer;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.Rescues;
 import org.harbinger.index.ShardReplicas;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.Traffic;
 import org.harbinger.index.Traffic.Known;
 import org.harbinger.index.admin.ClusterStatus;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.index.directory.BackedUp;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.GroupEntry;
 import org.harbinger.index.placement.MetadataWitnesses;
+import org.harbinger.index.rescue.Rescue;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Loses majorities, recovers and restores, twice a seed, while {@link Traffic} goes on. Survivors lag, are cut off or are
  * empty; whole groups are lost; any server is disturbed meanwhile; and the lost servers boot on their folders during the
- * recovery, after it, or while the survivors are away. {@code -Drecoveries.seeds=N} tries more seeds.
+ * recovery, after it, or while the survivors are away. Where the recovery is refused, the survivors are rescued into a new cluster,
+ * and the old one starts again beside it. {@code -Drecoveries.seeds=N} tries more seeds.
  */
 class RandomDisastersTest {
     private static final int MOST_TRIES = 5;
@@ -51,8 +57,16 @@ class RandomDisastersTest {
 
     private long backupMark;
 
-    /** Whether the operator says that the old cluster has stopped only once the lost servers are back. */
+    /** Whether the operator resumes the gateways after a rescue only once the lost servers are back. */
     private boolean confirmsLate;
+
+    /** The file of this round's rescue, if it has had one. */
+    private Rescues.File rescued;
+
+    /** The servers that the rescue has stopped, and their cluster. None after a plain backup. */
+    private List<String> stoppedByRescue = List.of();
+
+    private TestCluster replaced;
 
     /** Whether an id may have been added between the backup's start and the recovery's end. */
     private boolean addedSinceBackup;
@@ -104,9 +118,14 @@ class RandomDisastersTest {
                         .map(one -> new BackedUp(one.sensor(), one.reading(), 0, false, one.model()))
                         .toList();
                 lose();
+                rescued = null;
                 recover();
                 addedSinceBackup = traffic.mayHaveAdded;
-                bringLostBack();
+                if (rescued == null) {
+                    bringLostBack();
+                } else {
+                    startOldCluster();
+                }
                 compare();
                 makeWhole(backup);
             }
@@ -218,13 +237,81 @@ class RandomDisastersTest {
             tell("done: " + run.join());
             return;
         }
-        persist("the recovery", this::forceRecovery);
+        Object outcome = persist(
+                "the recovery",
+                () -> forceRecovery().handle((lines, failure) -> {
+                    if (failure == null || namesRescue(failure)) {
+                        return Optional.ofNullable(lines);
+                    }
+                    throw new CompletionException(Futures.cause(failure));
+                }));
+        if (outcome.equals(Optional.empty())) {
+            replaceCluster();
+        }
+    }
+
+    private static boolean namesRescue(Throwable failure) {
+        return Futures.cause(failure) instanceof Refusal refusal && "rescue".equals(refusal.parameter());
     }
 
     private CompletableFuture<?> forceRecovery() {
         String server = traffic.anyServer();
         tell("recover on " + server + " without " + lost);
-        return cluster.node(server).admin().forceRecoveryOfCopies(List.copyOf(lost));
+        return cluster.node(server).admin().forceRecovery(List.copyOf(lost));
+    }
+
+    /** The runbook. No app knows the new cluster until the restore has ended. */
+    private void replaceCluster() {
+        List<String> survivors = cluster.running();
+        survivors.forEach(this::stop);
+        List<String> withData = survivors.stream()
+                .filter(server -> cluster.node(server).topology().version() > 0 || hasACopyOfTheMetadata(server))
+                .toList();
+        tell("rescue " + withData);
+        stoppedByRescue = servers;
+        rescued = Rescues.await(
+                cluster.sim,
+                Rescues.start(cluster, withData, Rescue.Aim.REPLACE_CLUSTER).exceptionallyCompose(failure -> {
+                    assertThat(Futures.cause(failure)).hasMessageContaining("--as-plain-backup");
+                    tell("plain backup");
+                    stoppedByRescue = List.of();
+                    return Rescues.start(cluster, withData, Rescue.Aim.PLAIN_BACKUP);
+                }));
+        tell("done: " + rescued.report());
+        replaced = cluster;
+        cluster = replaced.successor(servers.size());
+        servers = cluster.running();
+        lost.clear();
+        cluster.takeGateways();
+        cluster.await(Rescues.restore(cluster.node(), rescued, !confirmsLate));
+        traffic.moveTo(cluster);
+    }
+
+    /** Lost and rescued servers start by mistake, on their folders or on empty ones, perhaps while the new cluster is away. */
+    private void startOldCluster() {
+        traffic.run(random.nextInt(random.nextBoolean() ? 500 : 20_000));
+        List<String> away = random.nextInt(3) == 0 ? cluster.running() : List.of();
+        away.forEach(this::stop);
+        for (String server : some(stoppedByRescue)) {
+            if (random.nextInt(5) == 0) {
+                tell("wipe " + server);
+                replaced.machine(server).disk().wipe();
+            }
+            tell("start " + server);
+            replaced.start(server);
+        }
+        traffic.run(random.nextInt(away.isEmpty() ? 200 : 15_000));
+        away.forEach(this::start);
+        traffic.run(random.nextInt(1 << random.nextInt(1, 11)));
+        disturb();
+        traffic.run(Traffic.WRITE_MILLIS);
+        replaced.running().forEach(server -> replaced.machine(server).losePower());
+        if (confirmsLate) {
+            persist(
+                    "the resumption of the gateways",
+                    () -> cluster.admin()
+                            .putGateways(List.copyOf(rescued.metadata().gateways())));
+        }
     }
 
     private boolean isRecovering() {
@@ -268,9 +355,7 @@ class RandomDisastersTest {
         disturb();
         traffic.run(5_000);
         if (confirmsLate) {
-            persist(
-                    "the confirmation that the old cluster has stopped",
-                    () -> cluster.admin().forceRecovery(List.of()));
+            persist("a recovery with nothing lost", () -> cluster.admin().forceRecovery(List.of()));
         }
     }
 
@@ -283,7 +368,10 @@ class RandomDisastersTest {
         Map<String, Sensor> held = new HashMap<>();
         cluster.listAll().forEach(one -> held.put(one.sensor().id(), one.sensor()));
         Topology metadata = cluster.await(cluster.admin().currentTopology());
-        var loss = metadata.cluster().getRepairs().getLoss();
+        // A new cluster names no missing sensor, so the rescue's own count is the stricter bound.
+        Topology counting =
+                rescued != null && metadata.cluster().getRepairs().hasLoss() ? rescued.metadata() : metadata;
+        var loss = counting.cluster().getRepairs().getLoss();
         for (String server : servers) {
             Answer answer = cluster.search(server, TestCluster.everything());
             assertThat(TestCluster.ids(answer)).as("on %s", server).containsExactlyInAnyOrderElementsOf(held.keySet());
@@ -337,8 +425,8 @@ class RandomDisastersTest {
         Object missing = persist("the restore", () -> startRestore(backup));
         if (loss.getUnnamed() && loss.getCoveringMark() != backupMark) {
             // An id was registered after the backup began, so the cluster must not say that it is whole.
-            assertThat(addedSinceBackup)
-                    .as("an added id, without which the backup's mark must cover the loss")
+            assertThat(addedSinceBackup || rescued != null)
+                    .as("an added id or a new cluster, without which the backup's mark must cover the loss")
                     .isTrue();
             assertThat(missing.toString()).contains("Sensors may still be missing");
             compare();
