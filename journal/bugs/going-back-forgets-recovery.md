@@ -11,4 +11,4 @@ Putting it there when the recovery's own entry is applied would leave no gap, bu
 
 **Cost.** One more stored field, which is written before cluster version 9, and one more change of the metadata after such a recovery.
 
-**Tests.** The script, and `MissedFinalizingTest.shouldWriteThemOffThoughTheSurvivorHasLostItsServerFileAndItsLogHasMovedOn`.
+**Tests.** The script was deleted with [the recovery from a minority](../rescue.md), and is in 3c08a826. There is also `MissedFinalizingTest.shouldWriteThemOffThoughTheSurvivorHasLostItsServerFileAndItsLogHasMovedOn`.

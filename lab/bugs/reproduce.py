@@ -25,9 +25,8 @@ OLD_RELEASES = {
     "restore_wipes_readings_after_upgrade": "aa481e6",
     "old_backup_drops_push_after_out_of_service": "6146ec24",
     "correction_lost_after_old_backup": "6146ec24",
-    "recovery_after_missed_finalize_splits_cluster": "6146ec24",
-    "going_back_forgets_recovery": "6146ec24",
-    "replaced_token_takes_upgraded_cluster": "6146ec24",
+    "recovery_after_missed_finalize_splits_cluster": "3c08a826",
+    "replaced_token_takes_upgraded_cluster": "3c08a826",
     "finalize_drops_readings_of_edited_sensors": "6146ec24",
     "upgrade_leaves_replicas_apart": "47b4fe5",
 }

@@ -11,11 +11,15 @@ Expected: the dock is read 260 s after the confirmation. Got: 260 s after the ga
 
 Cause: deleting a gateway leaves its id in `repairs.shared_gateways`, and the confirmation clears only those that it resumes.
 So SharedGateways.resumesAny takes the new gateway for a resumed one, and GatewayWriter calls distrustAgain.
+
+Adapted set-up: s3 is rescued into a new cluster, whose restore pauses the gateways. Resuming `g` is the confirmation.
+`extra` really runs, since it must now answer before it is added again.
 """
 
 import sys
 import time
 
+import successor
 from rig import BASE, Rig
 
 CONTROL = "--control" in sys.argv
@@ -23,13 +27,6 @@ EXTRA = {"address": f"127.0.0.1:{BASE + 24}", "reads_per_s": 1}
 SEARCH = "/v1/search?kind=bike-dock&gte=1&confidence=1&wait_ms=1000&lat=51.5&lon=-0.12&radius=100"
 
 with Rig(3, heap="300m") as rig:
-
-    def recover(*words):
-        code, output = rig.command("servers", "recover", *words, server=3)
-        if code:
-            print("The set-up failed:", output)
-            sys.exit(2)
-
     rig.start_gateway({"dock": 7})
     rig.must("PUT", "/v1/sensors/dock", {"kind": "bike-dock", "gateway": "g", "lat": 51.5, "lon": -0.12})
     rig.must("PUT", "/v1/gateways/extra", EXTRA)
@@ -37,13 +34,15 @@ with Rig(3, heap="300m") as rig:
     time.sleep(3)
     rig.kill(1, 2)
     time.sleep(12)
-    recover("--lost", "s1,s2")
-    rig.token = open(rig.folder + "/recovered.token").read().strip()
+    successor.replace(rig, 3, stopped=False)
     rig.must("DELETE", "/v1/gateways/extra", server=3)
-    recover("--old-cluster-stopped")
+    rig.must("PATCH", "/v1/gateways/g", {"paused": False}, server=3)
     confirmed = time.time()
     print("Confirmed at", time.strftime("%T"), flush=True)
     rig.contacts.clear()
+    rig._spawn(
+        "extra", "gateway", "extra", "--devices", "devices.csv", "--address", EXTRA["address"], *successor.CREDENTIALS
+    )
     time.sleep(60)
     rig.must("PUT", "/v1/gateways/" + ("other" if CONTROL else "extra"), EXTRA, server=3)
     while not rig.contacts["dock"] and time.time() < confirmed + 360:

@@ -69,7 +69,7 @@ with Rig(4, "300m") as rig:
     recover_on(rig, survivor)
     if not CONTROL:
         follow("after", survivor)
-    code, said = rig.command("restore", "b.jsonl.gz", server=survivor)
+    code, said = rig.command("restore", "b.jsonl.gz", "--old-cluster-stopped", server=survivor)
     print(f"restore exited with {code}: {said}")
     if code:
         run(rig, "restore", "--abandon", server=survivor)

@@ -5,6 +5,7 @@ import sys
 import time
 import urllib.parse
 
+import successor
 from rig import Rig, until
 
 
@@ -88,11 +89,8 @@ def three_copies(rig, kinds):
 
 
 def recover_on(rig, survivor):
-    """Forces a recovery without all other servers, and takes up the new token."""
-    lost = ",".join(f"s{n}" for n in rig.servers if n != survivor)
-    said = run(rig, "servers", "recover", "--lost", lost, "--old-cluster-stopped", server=survivor)
-    rig.token = open(rig.folder + "/recovered.token").read().strip()
-    return "\n".join(line for line in said.splitlines() if "goes on from" not in line)
+    """Goes on without all other servers, which takes a rescue and a new cluster."""
+    return successor.replace(rig, survivor, plain=len(rig.servers) > 3)
 
 
 CONTROL = "--control" in sys.argv

@@ -14,14 +14,16 @@ Got: s1 sets its data aside, and refuses the real token. Complete answers of s1,
 
 Cause: Recoveries.cluster takes the epoch from the wall clock, and Epochs lets any higher epoch win, whoever brings it.
 How often: 2 of 2 runs. --control does not follow the advice.
+
+Adapted set-up: s1 is rescued into a new cluster of s1, s4 and s5.
 """
 
 import json
 import re
 import time
 
+import successor
 from common import CONTROL, DOCK, Cluster, verdict, within
-from rig import until
 
 REAL = [1, 4, 5]
 
@@ -30,16 +32,8 @@ with Cluster(3) as rig:
     time.sleep(2)
     rig.kill(2, 3)
     time.sleep(3)
-    rig.run("servers", "recover", "--lost", "s2,s3", "--old-cluster-stopped")
-    old_token, rig.token = rig.token, rig.read("recovered.token")
-    for n in (4, 5):
-        rig.start(n, seeds=REAL)
-    for name in ("s2", "s3"):
-        until(
-            lambda: len(rig.status().get("servers", [])) >= 4 and rig.command("servers", "remove", name)[0] == 0,
-            "a removal",
-        )
-    rig.servers = REAL
+    old_token = rig.token
+    successor.replace(rig, 1, into=REAL)
     rig.full_copies()
     rig.must("PUT", "/v1/sensors/after", DOCK)
 

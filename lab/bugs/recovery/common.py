@@ -7,6 +7,7 @@ import sys
 import time
 
 import rig as rigs
+import successor
 from rig import BASE, Rig, until
 
 CONTROL = "--control" in sys.argv
@@ -110,10 +111,7 @@ class Cluster(Rig):
         others = [n for n in self.servers if n != survivor]
         self.kill(*others)
         time.sleep(3)
-        self.run(
-            "servers", "recover", "--lost", ",".join(f"s{n}" for n in others), "--old-cluster-stopped", server=survivor
-        )
-        self.token = self.read("recovered.token")
+        successor.replace(self, survivor, plain=True)
         return survivor
 
     def rows(self, server=1, search=SEARCH):

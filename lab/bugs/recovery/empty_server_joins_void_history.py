@@ -12,6 +12,8 @@ copies. Any further empty server that has s2 among its seeds can follow it in tu
 
 Cause: Seeds.allowJoining counts clusters and not histories. The void list of forks continues the real one, and
 Forks.isVoid is false without metadata, so Histories.admits gives way to the first frame from s4.
+
+Adapted set-up: the recovery must now be refused. s4 goes on running beside the rest.
 """
 
 import shutil
@@ -33,7 +35,9 @@ with Cluster(4) as rig:
     rig.start(4)
     rig.listening(4)
     time.sleep(2)
-    rig.run("servers", "recover", "--lost", "s1,s2,s3", "--old-cluster-stopped", server=4)
+    code, said = rig.command("servers", "recover", "--lost", "s1,s2,s3", server=4)
+    if code != 1 or "harbinger rescue" not in said:
+        verdict([f"the recovery from one server of four was not refused: {said}"])
     for n in rig.servers:
         rig.start(n)
     until(lambda: all(rig.rows(n) for n in rig.servers), "the real cluster to serve", 60)

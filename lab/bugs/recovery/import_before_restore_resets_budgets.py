@@ -14,6 +14,8 @@ Got: all three have 30 reads an hour, no device and no mark. The shared battery 
 Cause: SensorWriter takes an id that is known to be missing for a new one, and fills in defaults. The restore then
 passes over it, and Restores.end finds nothing missing.
 How often: 2 of 2 runs. With --control the restore comes first.
+
+Adapted set-up: the survivor is rescued into a new cluster. No restore exits with 0 there, so the sensors are checked whatever its code.
 """
 
 from common import CONTROL, Cluster, verdict
@@ -45,12 +47,13 @@ with Cluster(4) as rig:
     survivor = rig.lose_a_shard(prepare)
     if not CONTROL:
         print("The import:", *rig.command(*nightly, server=survivor))
-    code, said = rig.command("restore", "b.jsonl.gz", server=survivor)
+    code, said = rig.command("restore", "b.jsonl.gz", "--old-cluster-stopped", server=survivor)
     print("The restore:", code, said)
+    rig.run("restore", "--abandon", server=survivor)
     rig.command(*nightly, server=survivor)
     faults = []
     for id, fields in CHOICES.items():
         sensor = rig.must("GET", "/v1/sensors/" + id, server=survivor)
-        if code == 0 and (got := {name: sensor.get(name) for name in fields}) != fields:
+        if (got := {name: sensor.get(name) for name in fields}) != fields:
             faults.append(f"{id} had {fields}, and has {got}")
     verdict(faults)

@@ -39,7 +39,8 @@ with Cluster(4) as rig:
 
     survivor = rig.lose_a_shard(prepare)
     if CONTROL:
-        rig.run("restore", "b.jsonl.gz", server=survivor)
+        rig.command("restore", "b.jsonl.gz", server=survivor)
+        rig.run("restore", "--abandon", server=survivor)
     print("`export` exits with", rig.command("export", server=survivor)[0])
     faults = []
     if (ids := listing(rig, survivor)) not in (None, ["kept", "lost"]):

@@ -14,11 +14,14 @@ Got: s1 and s2 give complete answers without the sensor, and acknowledge writes.
 
 Cause: Forks.isVoid compares only the hashes of the tokens, so a recovery on a server's private key counts as one on a stolen
 token. PeerAuthenticator.admits then lets the rival's notice end the LongPause, and Histories.admits stops the later fork.
+
+Adapted set-up: s3 is rescued into a new cluster. s1 and s2 must wait, since they can no longer join.
 """
 
 import sys
 import time
 
+import successor
 from common import CONTROL, DOCK, Cluster, verdict, within
 
 KILLED = "--killed" in sys.argv
@@ -37,19 +40,18 @@ with Cluster(3) as rig:
     rig.start(3)
     rig.listening(3)
     time.sleep(3)
-    print(rig.run(*"servers recover --lost s1,s2 --old-cluster-stopped --credentials credentials".split(), server=3))
-    rig.token = rig.read("recovered.token")
+    print(successor.replace(rig, 3))
     rig.must("PUT", "/v1/sensors/after", DOCK, server=3)
     for n in 1, 2:
         rig.start(n) if KILLED else rig.signal(n, "CONT")
     time.sleep(15)
-    within(45, lambda: all("after" in (rig.rows(n) or ()) for n in rig.servers))
+    within(45, lambda: rig.rows(1) or rig.rows(2))
     faults = []
-    for n in rig.servers:
+    for n in 1, 2, 3:
         rows = rig.rows(n)
-        if rows is None:
+        if rows is None and n == 3:
             faults.append(f"s{n} gives no complete answer")
-        elif "after" not in rows:
+        elif rows is not None and "after" not in rows:
             faults.append(f"s{n} gives a complete answer without the acknowledged sensor")
     if rig.call("PUT", "/v1/sensors/late", DOCK, headers={"Authorization": "Bearer " + second}, timeout=10)[0] == 200:
         faults.append("s1 acknowledges a write under the token from before the recovery")

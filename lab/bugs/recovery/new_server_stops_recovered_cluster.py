@@ -16,10 +16,13 @@ and serves nothing, and a tie goes to that seed. s4 then disputes the recovery. 
 Histories.admits it stops s1, though it holds no replica and only repeats what s2, which may not stop s1, has told it.
 
 --control leaves the token as it is.
+
+Adapted set-up: s1 is rescued into a new cluster of s1 and s3. s4 has its credentials, and the old s2 among its seeds.
 """
 
 import time
 
+import successor
 from common import CONTROL, DOCK, Cluster, verdict, within
 
 with Cluster(3) as rig:
@@ -34,19 +37,20 @@ with Cluster(3) as rig:
     rig.start(1)
     rig.listening(1)
     time.sleep(3)
-    rig.run("servers", "recover", "--lost", "s2,s3", "--old-cluster-stopped", "--credentials", "credentials")
-    rig.token = rig.read("recovered.token")
+    successor.replace(rig, 1, into=[1, 3])
     rig.start(2)
     rig.listening(2)
     time.sleep(10)
     rig.must("PUT", "/v1/sensors/after", DOCK)
 
-    rig.start(4)
+    successor.start(rig, 4, seeds=[1, 2, 3])
     rig.listening(4)
     time.sleep(15)
     faults = []
     if not within(30, lambda: rig.call("PUT", "/v1/sensors/last", DOCK, timeout=10)[0] == 200):
         faults.append(f"s1 takes no write: {[problem['what'] for problem in rig.status().get('problems', [])]}")
+    if not within(30, lambda: rig.rows(4)):
+        faults.append("s4 has not joined the new cluster")
     if not any(rig.rows(n) for n in (1, 2, 4)):
         faults.append("no server gives a complete answer")
     verdict(faults)

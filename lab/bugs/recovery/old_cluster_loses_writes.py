@@ -12,24 +12,30 @@ predicted match. `sensors put` with the old token exits with 0, and that sensor 
 
 Cause: ControlSeats.doubtOfRecovery waits for an absent server only in clusters of up to three.
 How often: 2 of 2 runs. With --control s1 is not paused.
+
+Adapted set-up: five servers, since a rescue needs two folders. s1 and s5 are rescued into a new cluster.
 """
 
 import time
 
+import successor
 from common import CONTROL, DOCK, Cluster, verdict, within
 from rig import until
 
 OLD = [2, 3, 4]
 
-with Cluster(4) as rig:
+with Cluster(5) as rig:
     rig.full_copies()
     rig.must("PUT", "/v1/sensors/before", DOCK)
     rig.push("before", 9)
     time.sleep(2)
     rig.kill(*OLD)
     time.sleep(3)
-    rig.run("servers", "recover", "--lost", "s2,s3,s4", "--old-cluster-stopped")
-    old_token, rig.token = rig.token, rig.read("recovered.token")
+    old_token = rig.token
+    rig.kill(1, 5)
+    if successor.rescue(rig, 1)[0] != 1:
+        verdict(["one folder of five was rescued"])
+    successor.replace(rig, 1, 5, into=[1])
     rig.must("PUT", "/v1/sensors/after", DOCK)
     rig.push("before", 0)
     seen = until(lambda: (rows := rig.rows()) and rows["before"].get("reading"), "the new reading")
@@ -67,6 +73,6 @@ with Cluster(4) as rig:
 
     rig.signal(1, "CONT")
     rig.heal()
-    if code == 0 and "late" not in until(lambda: rig.rows(2), "a complete answer"):
+    if code == 0 and "late" not in until(lambda: rig.rows(1), "a complete answer"):
         faults.append("the sensor that the command saved is gone once the survivor is back")
     verdict(faults)

@@ -18,11 +18,13 @@ Histories.admits the lost servers' list continues the survivor's, but cannot con
 An empty server follows the longer list, since Seeds.allowFollowing weighs only forks that are recoveries.
 
 --control lets s3 hear of the finalizing before it stops.
+
+Adapted set-up: the upgrade is from 0.4.0, and s3 is rescued into a new cluster of s2 and s3. The old s1 must wait, since it can no longer join.
 """
 
-import glob
 import time
 
+import successor
 from common import CONTROL, DOCK, NEW, OldCluster, use_build, verdict, within
 from rig import until
 
@@ -42,17 +44,16 @@ with OldCluster(3) as rig:
     rig.start(3)
     rig.listening(3)
     time.sleep(3)
-    rig.run("servers", "recover", "--lost", "s1,s2", "--old-cluster-stopped", server=3)
-    rig.token = rig.read("recovered.token")
+    successor.replace(rig, 3, into=[3, 2])
     rig.must("PUT", "/v1/sensors/after", DOCK, server=3)
 
     faults = []
     rig.start(1)
     rig.listening(1)
-    if not within(25, lambda: glob.glob(rig.folder + "/data1/written-off-*")):
-        faults.append("s1 has not set its data aside")
+    if within(25, lambda: rig.rows(1)):
+        faults.append("s1 serves the old cluster")
     rig.signal(3, "STOP")
-    rig.start(4)
+    successor.start(rig, 4, seeds=[1, 2, 3])
     rig.listening(4)
     time.sleep(2)
     rig.signal(3, "CONT")

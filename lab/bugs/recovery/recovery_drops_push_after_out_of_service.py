@@ -13,10 +13,13 @@ Got: a 200 with `unchanged`. The dock stays out of service with no reading.
 Cause: LostLedgers.outOfServiceBounds widens the time of every "out of service" up to the recovery, as it does for a
 restore, and Observations.yieldsToOutOfService then drops the value.
 How often: 2 of 2 runs.
+
+Adapted set-up: s1 is rescued into a new cluster.
 """
 
 import time
 
+import successor
 from common import CONTROL, DOCK, Cluster, stamp, verdict
 from rig import until
 
@@ -29,8 +32,7 @@ with Cluster(3) as rig:
     time.sleep(15)
     reopened = time.time()
     if not CONTROL:
-        rig.run("servers", "recover", "--lost", "s2,s3", "--old-cluster-stopped")
-        rig.token = rig.read("recovered.token")
+        successor.replace(rig, 1)
     reply = rig.push("dock", 9, reopened)
     time.sleep(2)
     row = until(rig.rows, "a complete answer")["dock"]

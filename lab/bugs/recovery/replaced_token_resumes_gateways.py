@@ -11,12 +11,16 @@ Expected, as with --control, where the replacement comes first: the recovery is 
 Got: it gets a 200, and the gateway is resumed.
 
 Cause: Succession.conclude uses MetadataCache.edit, and not ForcedRecovery.editAsCaller, so it checks no token.
+
+Adapted set-up: s3 is rescued into a new cluster, whose restore pauses the gateway. The request that resumes it waits for the gateway
+to answer, which is frozen until the token has been replaced.
 """
 
 import concurrent.futures
 import secrets
 import time
 
+import successor
 from common import CONTROL, Cluster, give_up, verdict
 
 with Cluster(3) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
@@ -24,8 +28,7 @@ with Cluster(3) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
     time.sleep(2)
     for n in (1, 2):
         rig.signal(n, "STOP")
-    rig.run("servers", "recover", "--lost", "s1,s2", server=3)
-    rig.token = rig.read("recovered.token")
+    successor.replace(rig, 3, stopped=False)
     old, new = {"Authorization": "Bearer " + rig.token}, secrets.token_urlsafe(32)
 
     def is_paused():
@@ -33,14 +36,16 @@ with Cluster(3) as rig, concurrent.futures.ThreadPoolExecutor() as pool:
 
     def recover():
         time.sleep(8 * CONTROL)
-        return rig.call("POST", "/v1/recoveries", {"lost_servers": [], "old_cluster_stopped": True}, 3, old)
+        return rig.call("PATCH", "/v1/gateways/g", {"paused": False}, 3, old)
 
+    rig.signal("g", "STOP")
     recovery = pool.submit(recover)
     time.sleep(0.2)
     rig.must("PUT", "/v1/operator-token", {"token": new}, server=3)
     rig.token, replaced = new, time.time()
     if not is_paused():
         give_up("the gateway was resumed before the replacement was acknowledged")
+    rig.signal("g", "CONT")
     status, reply = recovery.result()
     print(f"{time.time() - replaced:.1f} s after the replacement, the recovery gets a {status}:", str(reply)[:400])
     verdict(["a replaced token resumed the gateways"] * (not is_paused()))

@@ -41,7 +41,7 @@ with Cluster(3) as rig:
     rig.listening(3)
     time.sleep(3)
     new_token, rig.token = rig.token, old_token
-    code, said = rig.command("servers", "recover", "--lost", "s1,s2", "--old-cluster-stopped", server=3)
+    code, said = rig.command("servers", "recover", "--lost", "s1,s2", server=3)
     print("A recovery with the replaced token exits with", code, "\n" + said[-200:])
     rig.token = new_token
     for n in (1, 2):

@@ -15,6 +15,8 @@ Cause: Histories.isUnlistedRecovery asks only whether the token has changed sinc
 made. The survivor left before that, and may have missed an earlier replacement.
 
 --control replaces the token just after finalizing, and not just before.
+
+Adapted set-up: the upgrade is from 0.4.0.
 """
 
 import glob
@@ -53,7 +55,7 @@ with OldCluster(3) as rig:
     rig.listening(3)
     time.sleep(3)
     new_token, rig.token = rig.token, old_token
-    code, said = rig.command("servers", "recover", "--lost", "s1,s2", "--old-cluster-stopped", server=3)
+    code, said = rig.command("servers", "recover", "--lost", "s1,s2", server=3)
     print("A recovery with the replaced token exits with", code, "\n" + said[-200:])
     rig.token = new_token
     for n in (1, 2):

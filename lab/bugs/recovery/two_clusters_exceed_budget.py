@@ -13,14 +13,16 @@ Got: 4 reads in 43 s. With --hour, 31 contacts in 38 minutes.
 Cause: Relay keeps the highest generation only in memory, and has no limit of its own for a sensor.
 How often: one run of each sort. It takes 7 minutes, since the first read after a recovery waits 260 s. --hour takes
 42 minutes, and restarts the gateway every five or so. With --control the gateway does not restart.
+
+Adapted set-up: five servers, since a rescue needs two folders. s1 and s5 are rescued into a new cluster, whose credentials the gateway gets.
 """
 
 import sys
 import threading
 import time
 
+import successor
 from common import CONTROL, Cluster, verdict
-from rig import BASE, GATEWAY_PORT, until
 
 LONG = "--hour" in sys.argv
 STRICT = "/v1/search?kind=bike-dock&gte=5&confidence=1&wait_ms=500"
@@ -35,38 +37,22 @@ def keep_asking(rig, server):
 
 def restart_gateway(rig):
     """The survivor is away for some seconds too, as when the two share a power supply."""
-    starts = rig.read("g.log").count("ready")
     rig.signal(1, "STOP")
     if not CONTROL:
-        rig.kill("g")
-        rig._spawn(
-            "g",
-            "gateway",
-            "g",
-            "--measures-on-request",
-            "--devices",
-            "devices.csv",
-            "--address",
-            f"127.0.0.1:{GATEWAY_PORT}",
-        )
-        until(lambda: rig.read("g.log").count("ready") > starts, "the gateway")
+        successor.restart_gateway(rig)
     time.sleep(25)
     rig.signal(1, "CONT")
 
 
-with Cluster(4) as rig:
+with Cluster(5) as rig:
     rig.full_copies()
     rig.must("PATCH", "/v1/settings", {"app_reads_per_hour": 30})
     rig.start_gateway({"dock": 7})
     rig.must("PUT", "/v1/sensors/dock", {"kind": "bike-dock", "gateway": "g", "lat": 51.5, "lon": 0.1})
     time.sleep(2)
     rig.kill(*rig.servers)
-    rig.ports = {1: BASE + 15}
-    rig.start(1)
-    until(lambda: rig.status().get("servers"), "the survivor")
-    rig.run("servers", "recover", "--lost", "s2,s3,s4", "--old-cluster-stopped")
+    successor.replace(rig, 1, 5, into=[1])
     recovered = time.time()
-    rig.ports = {n: BASE + 14 + n for n in OLD}
     for n in OLD:
         rig.start(n)
     for n in (1, 2):

@@ -11,29 +11,25 @@ Got: their complete answers lack the sensor, and they acknowledge a write that i
 
 Cause: Absence.note is overdue on waking, and stamps `map.held` at once. LongPause calls Absence.beginAgain only 5 s
 later, and that changes only memory. So a start within 35 s of the waking takes the absence for a short one.
+
+Adapted set-up: five servers, since a rescue needs two folders. s1 and s5 are rescued into a new cluster.
 """
 
-import time
-
+import successor
 from common import CONTROL, DOCK, Cluster, verdict, within
-from rig import until
 
 LOST = (2, 3, 4)
+SURVIVORS = (1, 5)
 
-with Cluster(4) as rig:
+with Cluster(5) as rig:
     rig.full_copies()
     rig.must("PUT", "/v1/sensors/before", DOCK)
     old = {"Authorization": "Bearer " + rig.token}
     for n in LOST:
         rig.signal(n, "STOP")
-    rig.kill(1)  # Ends its connections, whose buffers a frozen machine would not fill with news of the recovery.
-    rig.start(1)
-    rig.listening(1)
-    time.sleep(3)
-    rig.run("servers", "recover", "--lost", "s2,s3,s4", "--old-cluster-stopped")
-    rig.token = rig.read("recovered.token")
+    successor.replace(rig, *SURVIVORS)
     rig.must("PUT", "/v1/sensors/after", DOCK)
-    rig.kill(1)
+    rig.kill(*SURVIVORS)
 
     for n in LOST:
         rig.signal(n, "KILL" if CONTROL else "TERM")
@@ -48,8 +44,5 @@ with Cluster(4) as rig:
     if rows and "after" not in rows:
         faults.append(f"a complete answer of s2 has only {sorted(rows)}")
     if rig.call("PUT", "/v1/sensors/late", DOCK, server=2, headers=old)[0] == 200:
-        rig.start(1)
-        rows = until(lambda: (found := rig.rows(2)) and "after" in found and found, "the old servers to rejoin")
-        if "late" not in rows:
-            faults.append(f"a write that s2 acknowledged is gone: {sorted(rows)}")
+        faults.append("s2 acknowledged a write that the new cluster lacks")
     verdict(faults)

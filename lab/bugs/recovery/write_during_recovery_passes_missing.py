@@ -60,7 +60,7 @@ with Small(6, "250m") as rig:
     print(rig.command("backup", "all.jsonl.gz"))
     rig.kill(*lost)
     time.sleep(12)
-    words = "servers", "recover", "--lost", ",".join(shard["members"]), "--old-cluster-stopped"
+    words = "servers", "recover", "--lost", ",".join(shard["members"])
     said, replies, threads = [], {}, []
     recovery = threading.Thread(target=lambda: said.append(rig.command(*words, server=left)))
     recovery.start()

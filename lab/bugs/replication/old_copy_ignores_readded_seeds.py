@@ -16,15 +16,18 @@ three lack a sensor that was acknowledged on three copies.
 Cause: LoneStart.isStranger is false for a name that the old folder knows as removed, so `doubt` does not wait for
 such a seed, and `question` never sets the folder aside for it.
 How often: 2 of 2 runs.
+
+Adapted set-up: s1 is rescued into a new cluster of one, which then grows under the old names. That cluster has removed no server, so
+--control changes nothing.
 """
 
 import shutil
 import sys
 import time
 
+import successor
 from rig import Rig, until
 
-CONTROL = "--control" in sys.argv
 SEARCH = "/v1/search?kind=bike-dock&gte=0&wait_ms=0&reject_below=0"
 DOCK = {"kind": "bike-dock", "reads_per_hour": 0, "lat": 51.5, "lon": 0.1}
 
@@ -42,30 +45,27 @@ def run(rig, *words):
 with Rig(3, heap="400m") as rig:
     rig.must("PUT", "/v1/sensors/alone", DOCK)
     rig.kill(2, 3)
-    for n in (2, 3):
-        shutil.rmtree(f"{rig.folder}/data{n}")
-    run(rig, "servers", "recover", "--lost", "s2,s3")
-    rig.token = open(rig.folder + "/recovered.token").read().strip()
-    run(rig, "servers", "recover", "--old-cluster-stopped")
-    if not CONTROL:
-        run(rig, "servers", "remove", "s2")
-        run(rig, "servers", "remove", "s3")
+    successor.replace(rig, 1)
     time.sleep(2)
     rig.signal(1, "STOP")
-    shutil.copytree(rig.folder + "/data1", rig.folder + "/copy")
+    shutil.copytree(rig.folder + "/next/data1", rig.folder + "/copy")
     rig.signal(1, "CONT")
     copied = time.time()
 
-    for n in rig.servers[1:]:
-        rig.start(n)
+    rig.servers = [1, 2, 3]
+    rig.kill(1)
+    successor.start(rig, 1)
+    run(rig, "servers", "recover")
+    for n in (2, 3):
+        successor.start(rig, n)
     until(lambda: all(group["copies"] == 3 for group in rig.heal()["groups"]), "three copies")
     rig.must("PUT", "/v1/sensors/grown", DOCK)
     time.sleep(max(0, copied + 40 - time.time()))  # So that the copy counts as long stopped.
     rig.kill(*rig.servers)
 
-    shutil.rmtree(rig.folder + "/data1")
-    shutil.copytree(rig.folder + "/copy", rig.folder + "/data1")
-    rig.start(1)
+    shutil.rmtree(rig.folder + "/next/data1")
+    shutil.copytree(rig.folder + "/copy", rig.folder + "/next/data1")
+    successor.start(rig, 1)
     until(lambda: rig.call("GET", "/readyz")[0], "s1 to listen")
     acknowledged, faults = ["alone", "grown"], []
     end = time.time() + 20
@@ -77,7 +77,7 @@ with Rig(3, heap="400m") as rig:
         acknowledged.append("later")
 
     for n in (2, 3):
-        rig.start(n)
+        successor.start(rig, n)
     end = time.time() + 40
     while time.time() < end and rig.call("GET", "/v1/status", server=3)[1].get("health") != "healthy":
         time.sleep(1)
