@@ -177,7 +177,8 @@ class History:
 
     def _model_writes(self) -> Writes:
         writes = self._writes(
-            "model", lambda e, model: {"model": model, "model_version": (e["reply"] or {}).get("version")}
+            "model",
+            lambda e, model: {"model": model, "model_version": (e["reply"] or {}).get("version"), "t0": e["t0"]},
         )
         for wipe in self._wipes():
             for id in city.MODELS:

@@ -10,8 +10,9 @@ from events import Exchange
 # By what is used after a recovery: the promise, the check, and the status.
 OUTDATED = {
     "a ticket": ("P123", "a ticket from before a recovery gets a 409", 409),
-    "the old token": ("P140", "once a recovery has ended, the old token does not even serve `status`", 401),
-    "a push key": ("P140", "forcing the metadata revokes the keys that push", 401),
+    "the old cluster's ticket": ("P123", "a ticket from before a rescue gets a 400, as one never issued", 400),
+    "the old token": ("P140", "after a rescue, the old token does not even serve `status`", 401),
+    "a push key": ("P140", "no key that pushes outlives a rescue", 401),
 }
 
 
@@ -25,6 +26,9 @@ def check_commands(history: History, verdict: Verdict) -> None:
         verdict.expect("P61", "a recovery is refused if it " + event["what"], event["status"] > 200, event)
     for event in history.of("recovered"):
         verdict.expect("P61", "a recovery succeeds at the first try", event["tries"] == 1, event)
+    for event in history.of("rescue restored"):
+        honest = event["said_to_be_whole"] != event["lacks_sensors"]
+        verdict.expect("P62", "the restore of a rescue succeeds unless sensors are missing from it", honest, event)
     for event in history.of("needless recovery"):
         same = event["done"] and event["status"] == 200 and event["generation"] == event["generation_before"]
         verdict.expect("P81", "a plain recovery of a healthy cluster forces nothing", same, event)
@@ -44,6 +48,8 @@ def check_commands(history: History, verdict: Verdict) -> None:
             verdict.expect(promise, rule, event["status"] == status, event)
     for event in history.of("old cluster serves"):
         verdict.expect("P141", "lost servers that start again wait until they are told to go on", event["told"], event)
+    for event in history.of("old cluster asked"):
+        verdict.expect("P141", "until then they save nothing and call no answer complete", not event["served"], event)
     for event in history.of("set aside"):
         verdict.expect("P84", "a lost server that returns sets its data aside", event["files"], event)
     for event in history.of("copy with a hole"):

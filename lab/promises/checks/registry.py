@@ -61,7 +61,11 @@ def check_model(history: History, verdict: Verdict, promise: str, id: str, state
     allowed = history.models.possible(id, where["t0"], where["t1"])
     if None in allowed:
         return
-    versions = [upload["model_version"] for upload in allowed]
+    # A new cluster numbers uploads from 1, and counts a restored model as the first.
+    rescued = max((e["t1"] for e in history.of("recovered", rescued=True) if e["t0"] < where["t1"]), default=0)
+    versions = [
+        1 if upload["model_version"] and upload["t0"] < rescued else upload["model_version"] for upload in allowed
+    ]
     if id not in _MOVED_MODELS:
         verdict.expect(
             promise,

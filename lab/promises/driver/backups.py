@@ -17,11 +17,13 @@ class Backups:
         self.faults, self.health = faults, faults.health
         self.cluster, self.api, self.random = faults.cluster, faults.api, faults.random
         self.audits, self.recoveries, self._backups = audits, recoveries, 0
+        self._inits: dict[str, int] = {}  # By file, which cluster it is of.
 
     def back_up(self) -> str:
         """Takes a backup under load while a server dies. Returns its file."""
         self._backups += 1
         file, t0, done = f"backup{self._backups}.jsonl.gz", now(), []
+        self._inits[file] = self.cluster.inits
         together(lambda: done.append(self.cluster.command("backup", file)), lambda: self.faults.kill_one(after_s=2))
         if not done[0]:
             self.health.heal()
@@ -45,7 +47,7 @@ class Backups:
     def restore(self, file: str, new_cluster: bool) -> None:
         """A server dies during the first try."""
         t0, done = now(), []
-        words = "restore", file, *["--old-cluster-stopped"] * new_cluster
+        words = "restore", file, *["--old-cluster-stopped"] * (self._inits[file] != self.cluster.inits)
 
         def restore() -> bool:
             """One that added all it has still fails if sensors that are newer than the backup were lost."""

@@ -23,8 +23,8 @@ ROOT = os.getcwd()
 HARBINGER = ROOT + "/bin/harbinger"
 
 
-def url(server: int) -> str:
-    return f"http://{address(server)}:{HTTP_PORT}"
+def url(server: int, port: int = HTTP_PORT) -> str:
+    return f"http://{address(server)}:{port}"
 
 
 def java(program: str) -> list[str]:
@@ -48,6 +48,8 @@ class Cluster:
         self._field: Process | None = None
         self._java: Process | None = None
         self._stopped: set[int] = set()
+        self._old_credentials: dict[int, str] = {}  # Of the servers that have a replaced cluster's.
+        self.inits = 1
         self.damaged: int | None = None
         self.all_tokens: list[str] = []
         self.output = ""  # That of the last command.
@@ -60,6 +62,14 @@ class Cluster:
         with open(os.path.join(self.folder, path)) as file:
             self.all_tokens.append(file.read().strip())
         self.token.set(self.all_tokens[-1])
+
+    def renew_credentials(self, keeping_the_old: list[int]) -> None:
+        """Call it while every server is stopped. Those named stay with the old cluster until they are wiped."""
+        old = f"credentials-{self.inits}"
+        os.rename(self.folder + "/credentials", f"{self.folder}/{old}")
+        self._old_credentials = {n: old for n in keeping_the_old}
+        self.inits += 1
+        self.command("init")
 
     def close(self) -> None:
         for process in *self._processes.values(), self._field, self._java:
@@ -74,7 +84,7 @@ class Cluster:
         print(" ".join(words).replace("\n", " ") + "\n", end="", flush=True)
         self._save(op, **{"t0": now(), **event})
 
-    def start(self, n: int, *more: str, seeds: list[int] | None = None) -> None:
+    def start(self, n: int, *more: str, seeds: list[int] | None = None, port: int = HTTP_PORT) -> None:
         self.note("process", did="start", server=n)
         self._processes[n] = self.spawn(
             f"s{n}",
@@ -89,7 +99,9 @@ class Cluster:
             "--address",
             f"{address(n)}:{PEER_PORT}",
             "--http",
-            f"{address(n)}:{HTTP_PORT}",
+            f"{address(n)}:{port}",
+            "--credentials",
+            self._old_credentials.get(n, "credentials"),
             "--plain-http",
             "--seed",
             ",".join(f"s{i}={address(i)}:{PEER_PORT}" for i in seeds or self.servers),
@@ -138,6 +150,7 @@ class Cluster:
 
     def wipe(self, n: int) -> None:
         self.note("disk", did="wipe", server=n)
+        self._old_credentials.pop(n, None)
         shutil.rmtree(self.data(n), ignore_errors=True)
 
     def keep_folder(self, n: int) -> None:

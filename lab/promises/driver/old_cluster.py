@@ -1,6 +1,7 @@
-"""The servers that a recovery left behind come back, and serve beside the new cluster, which they cannot reach.
+"""The servers that a rescue left behind come back, and serve beside the new cluster, which they cannot reach.
 
-The Java client and the gateways can reach both. The Python clients keep no generations, so they are kept away.
+The gateways have moved, and the Java client can reach both. The Python clients keep no generations, so they are
+kept away.
 """
 
 import contextlib
@@ -22,8 +23,12 @@ ASKING_S = 15
 
 def bring_back_old_cluster(disasters: Disasters) -> None:
     faults, cluster = disasters.faults, disasters.cluster
-    disasters.health.heal(0)
-    survivors = faults.random.sample(cluster.servers, (len(cluster.servers) - 1) // 2)
+    voters = disasters.voters(disasters.health.heal(0))
+    if len(cluster.servers) == 4:
+        cluster.note("skipped", what="a rescue needs two of four servers, and the other two cannot serve")
+        return
+    faults.random.shuffle(voters)
+    survivors = (voters + faults.others(*voters))[: (len(cluster.servers) - 1) // 2]
     lost, old_token = faults.others(*survivors), cluster.token.get()
     with faults.fault("recovery", lost), contextlib.ExitStack() as cuts:
         with disasters.losing(lost):
@@ -32,10 +37,10 @@ def bring_back_old_cluster(disasters: Disasters) -> None:
             sleep(FORGETTING_S)
         for n in lost:
             disasters.switches.shunned[n] = True
-        disasters.recoveries.recover(lost)
+        rescue = disasters.recoveries.recover(lost)
         disasters.recoveries.abandon_missing("a recovery")
         markers = _mark_spots(faults)
-        disasters.replace(lost, wiped=False)
+        disasters.start_on_their_folders(lost)
         _wait_until_it_serves(faults, lost, old_token)
         t0 = now()
         _ask(faults, lost)
@@ -43,10 +48,11 @@ def bring_back_old_cluster(disasters: Disasters) -> None:
         together(lambda: _ask(faults, lost), *[lambda n=n: faults.pause(n, ASKING_S) for n in survivors])
         _ask(faults, lost)
         cluster.note("two clusters", markers=markers, t0=t0, t1=now())
+        cuts.close()
+        disasters.replace(lost, rescue)
     disasters.health.heal()
     for n in lost:
         disasters.switches.shunned[n] = False
-    cluster.note_files_set_aside(lost)
     with disasters.audits.writes_held():
         disasters.audits.audit("after a recovery")
 

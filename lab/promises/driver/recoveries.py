@@ -1,21 +1,20 @@
 """The operator's part in a forced recovery."""
 
 import os
-import re
-import secrets
 
 import city
 from driver.api import fingerprint
-from driver.health import Health
+from driver.faults import Faults
 from driver.jobs import GaveUp, insist
 from driver.recorder import now
+from driver.rescues import Rescue
 
 PUSH = {"id": "never-registered", "value": 1, "taken_at": "2020-01-01T00:00:00Z"}
 
 
 class Recoveries:
-    def __init__(self, health: Health) -> None:
-        self.health, self.cluster, self.api = health, health.cluster, health.api
+    def __init__(self, faults: Faults) -> None:
+        self.faults, self.health, self.cluster, self.api = faults, faults.health, faults.cluster, faults.api
         self._ticket = self._push_key = self._revoked_key = ""
 
     def take_what_a_recovery_ends(self) -> None:
@@ -25,16 +24,23 @@ class Recoveries:
         self._push_key = insist(lambda: self.api.operate("PUT", "/v1/keys/pusher", key)[1], "adding a key")["secret"]
 
     def try_recovery(self, what: str, named: list[int]) -> None:
-        body = {"lost_servers": [f"s{n}" for n in named], "new_token": secrets.token_urlsafe(32)}
+        body = {"lost_servers": [f"s{n}" for n in named]}
         exchange, _ = self.api.operate("POST", "/v1/recoveries", body, server=self.cluster.running()[0], timeout_s=60)
         self.cluster.note("wrong recovery", what=what, **exchange)
 
-    def recover(self, lost: list[int], everything: bool = False, stopped: bool = True) -> None:
+    def recover(self, lost: list[int], everything: bool = False, stopped: bool = True) -> Rescue | None:
+        """Gives the rescue, if the recovery was refused. `stopped` is then for its restore."""
         t0, names = now(), ",".join(f"s{n}" for n in lost)
-        old = self.cluster.token.get()
-        tries = next((n for n in range(1, 5) if self._run_recovery(names, stopped)), None)
-        replaced = fingerprint(old) if self.cluster.token.get() != old else None
-        self.cluster.note("recovered", tries=tries, everything=everything, replaced=replaced, t0=t0, t1=now())
+        old, rescue = self.cluster.token.get(), None
+        tries = next((n for n in range(1, 5) if self._run_recovery(names)), None)
+        if tries and self.cluster.code:
+            rescue = Rescue(self.faults, lost)
+            rescue.run(stopped)
+        replaced = fingerprint(old) if rescue else None
+        everything = everything or bool(rescue)
+        self.cluster.note(
+            "recovered", tries=tries, everything=everything, rescued=bool(rescue), replaced=replaced, t0=t0, t1=now()
+        )
         if not tries:
             raise GaveUp("the recovery kept failing")
         self.health.wait_for(
@@ -42,7 +48,11 @@ class Recoveries:
         )
         ticket = {"Harbinger-Ticket": self._ticket}
         exchange, _ = self.api.operate("DELETE", "/v1/keys/unused", None, ticket, server=self.cluster.running()[0])
-        self.api.save("outdated", what="a ticket", **exchange)
+        self.api.save("outdated", what="the old cluster's ticket" if rescue else "a ticket", **exchange)
+        if rescue:
+            self._try_old_token(old)
+            self._revoked_key = self._push_key
+        return rescue
 
     def try_revoked_key(self) -> None:
         """Call it once the cluster has healed. A server that hears too few others gives an unknown key a 503."""
@@ -72,18 +82,14 @@ class Recoveries:
             saved = os.path.exists(f"{self.cluster.folder}/{file}")
             self.api.save("copy with a hole", command=words[0], done=done, saved=saved, t0=now())
 
-    def _run_recovery(self, names: str, stopped: bool) -> bool:
-        """A recovery of the metadata replaces the token, and the old one must then be refused."""
-        old = self.cluster.token.get()
-        file, word = f"recovered-{now():.0f}.token", ["--old-cluster-stopped"] * stopped
-        done = self.cluster.command("servers", "recover", "--lost", names, "--out", file, *word)
-        if done and (saved := re.search(r"new token is in force.*?(recovered-\d+\.token[.\d]*)", self.cluster.output)):
-            self.cluster.take_token(saved[1])
-            for n in self.cluster.running():
-                request = "PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])
-                exchange, _ = self.api.http.call(*request, {"Authorization": "Bearer " + old}, server=n)
-                self.api.save("closed", replaced_token=True, request=request[:2], **exchange)
-                exchange, _ = self.api.http.call("GET", "/v1/status", None, {"Authorization": "Bearer " + old}, n)
-                self.api.save("outdated", what="the old token", **exchange)
-            self._revoked_key = self._push_key
-        return done
+    def _run_recovery(self, names: str) -> bool:
+        """Says whether it has ended, or has named the rescue."""
+        return self.cluster.command("servers", "recover", "--lost", names) or "harbinger rescue" in self.cluster.output
+
+    def _try_old_token(self, old: str) -> None:
+        for n in self.cluster.running():
+            request = "PUT", "/v1/sensors/s2000", city.new_row(city.STILL[0])
+            exchange, _ = self.api.http.call(*request, {"Authorization": "Bearer " + old}, server=n)
+            self.api.save("closed", replaced_token=True, request=request[:2], **exchange)
+            exchange, _ = self.api.http.call("GET", "/v1/status", None, {"Authorization": "Bearer " + old}, n)
+            self.api.save("outdated", what="the old token", **exchange)

@@ -26,6 +26,7 @@ class Sources:
     def __init__(self, cluster: Cluster, api: Api) -> None:
         self.cluster, self.api = cluster, api
         self.keys: dict[str, str] = {}  # By gateway, the key that pushes for it.
+        self._authority = self._read_authority()
         self._processes: dict[str, Process] = {}
 
     def open(self) -> None:
@@ -45,7 +46,10 @@ class Sources:
             kill(process)
 
     def renew_keys(self) -> None:
-        """A forced recovery revokes every key that can push, so the operator makes new ones."""
+        """A new cluster has new credentials, and no key that can push, so the operator makes new ones."""
+        if self._read_authority() not in ("", self._authority):
+            self._authority = self._read_authority()
+            self.restart("reference")
         for gateway in fleet.GATEWAYS:
             if gateway not in self.keys or self._is_revoked(self.keys[gateway]):
                 _, key = self.api.operate("PUT", "/v1/keys/" + gateway, {"push": gateway, "new_secret": True})
@@ -65,6 +69,11 @@ class Sources:
                 HARBINGER_URL=",".join(map(url, self.cluster.servers)),
                 HARBINGER_API_KEY=self.keys[gateway],
             )
+
+    def _read_authority(self) -> str:
+        """Empty while `init` runs, which writes the token last."""
+        folder = Path(self.cluster.folder, "credentials")
+        return (folder / "ca.pem").read_text() if (folder / "operator.token").exists() else ""
 
     def _is_revoked(self, key: str) -> bool:
         return self.api.http.call("POST", "/v1/readings", [], {"X-Api-Key": key}, timeout_s=2)[0]["status"] == 401

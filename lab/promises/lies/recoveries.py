@@ -11,8 +11,15 @@ simple(
 simple("P52", "`status` names the one command that ends that wait", "plain recovery", {"advised": False}, needed=False)
 simple("P81", "a plain recovery after a power cut forces nothing", "plain recovery", {"generations": ["0.1", "0.2"]})
 simple("P141", "lost servers that start again wait until they are told to go on", "old cluster serves", {"told": False})
+simple("P141", "until then they save nothing and call no answer complete", "old cluster asked", {"served": True})
 for what, (promise, rule, _) in OUTDATED.items():
     simple(promise, rule, "outdated", {"status": 200}, what=what)
+simple(
+    "P62",
+    "the restore of a rescue succeeds unless sensors are missing from it",
+    "rescue restored",
+    {"said_to_be_whole": True, "lacks_sensors": True},
+)
 simple("P84", "a lost server that returns sets its data aside", "set aside", {"files": 0})
 simple("P85", "backup and export are refused while sensors are missing", "copy with a hole", {"done": True})
 simple("P94", "nothing else changes the generation", "status", {"generation": "0.1"}, calm, status=200)
