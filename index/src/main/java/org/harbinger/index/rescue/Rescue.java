@@ -22,6 +22,7 @@ import org.harbinger.index.calls.RetryDeadline;
 import org.harbinger.index.metadata.MetadataHolders;
 import org.harbinger.index.metadata.Server;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.index.metadata.UnconfirmedKeys;
 import org.harbinger.runtime.Host;
 
 /**
@@ -201,7 +202,8 @@ public final class Rescue {
                             name,
                             node,
                             recovered,
-                            Stream.concat(damage.stream(), report.stream()).toList());
+                            Stream.concat(damage.stream(), report.stream().filter(Rescue::concernsData))
+                                    .toList());
                     return rescued.lacksSensors()
                             ? node.admin().markRestore(false).thenApply(_ -> rescued)
                             : CompletableFuture.completedFuture(rescued);
@@ -209,7 +211,7 @@ public final class Rescue {
                 .exceptionallyCompose(failure -> runsLeft > 1 && mayPass(Futures.cause(failure), node)
                         ? Futures.after(host.loops().getFirst(), PAUSE_NANOS)
                                 .thenCompose(_ -> goOn(found, runsLeft - 1))
-                        : CompletableFuture.failedFuture(Futures.cause(failure)));
+                        : CompletableFuture.failedFuture(inOwnWords(Futures.cause(failure))));
     }
 
     /** Copies that are most of their cluster first try to go on unforced, since a forced shard loses its last readings. */
@@ -219,6 +221,20 @@ public final class Rescue {
                         ? node.admin().forceRecoveryOfCopies(List.of()).exceptionally(_ -> List.of())
                         : Futures.done();
         return unforced.thenCompose(_ -> node.admin().forceRecoveryOfCopies(lost(node)));
+    }
+
+    /** The keys of the copies do not matter, since a restore brings none back unasked. */
+    private static boolean concernsData(String line) {
+        return !line.endsWith(UnconfirmedKeys.WAY_ON);
+    }
+
+    /** Every server without a copy was named as lost, so one that is still silent has a copy which the others ignore. */
+    private static Throwable inOwnWords(Throwable failure) {
+        return failure instanceof Refusal refusal && "lost".equals(refusal.parameter())
+                ? refusal(
+                        "some of these folders take no part with the others, and may be from another history of the cluster."
+                                + " Leave those out. The recovery said: " + refusal.getMessage())
+                : failure;
     }
 
     private static boolean mayPass(Throwable failure, IndexNode node) {
