@@ -26,6 +26,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [bounded-chances](bounded-chances.md): A cached probability is used only once it is shown to be within 0.04 of the full forecast. Scattered thresholds became cheaper, and sliders and later times dearer.
 - [history](history.md): The import works out whether a history holds samples or only changes. A stuck sensor keeps its probability, but is labelled unchecked.
 - [unseen-turns](unseen-turns.md): A district believed in a wave that no reading could refute, so a rise that had ended went on. A rival hypothesis now ends it.
+- [confirmed-turns](confirmed-turns.md): A turn counts in full only once three sensors nearby have made it. That one rule replaced three patches.
 
 ## Choosing what to read
 
@@ -56,6 +57,9 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [a-devices-past-hour](a-devices-past-hour.md): A battery's past hour follows it when a sensor joins, and through a restore.
 - [agreed-time](agreed-time.md): Which time a server goes by when no majority answers.
 - [gateways-as-witnesses](gateways-as-witnesses.md): Gateways' clocks show errors that all servers share. Believing a single gateway was tried, and undone.
+- [retiring-arms](retiring-arms.md): What arms gained and cost, the last commit with them, and how an old arm becomes a read cap. It **replaces** the other pages on arms.
+- [unusable-readings](unusable-readings.md): A fault code or a refused line differs from every value, so the old value is no longer sure.
+- [refusing-pushes-before-a-move](refusing-pushes-before-a-move.md): Where wrong clocks leave a push in doubt, it is refused or disputed, and no new witness of time is added.
 
 ## Searches
 
@@ -66,6 +70,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [cost-of-watches](cost-of-watches.md): Watches stopped offering reads to full gateways, and are charged what they cost. The limit on connections falls on the caller that holds the most.
 - [client-labels](client-labels.md): The clients now apply the kind's age limit when a verification runs out, and no longer show a moved sensor's new reading at its old place.
 - [one-order-for-top](one-order-for-top.md): `top` ranks by one order, and late matches give way once, after every merge.
+- [watching-every-reading](watching-every-reading.md): Replicas keep what each reading replaced, so that a watch can show a peak that came and went.
 
 ## Query speed
 
@@ -137,6 +142,14 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [numbers-across-clusters](numbers-across-clusters.md): How `seq` and `version` keep rising from one cluster to the next.
 - [missing-sensors](missing-sensors.md): What the cluster says while sensors are missing, and why forced metadata vouches for no backup.
 - [registered-before-restore](registered-before-restore.md): How a restore completes sensors that reached the new cluster first.
+- [forcing-only-stuck-groups](forcing-only-stuck-groups.md): A recovery forces only the groups that cannot elect, since forcing a slow one dropped acknowledged pushes.
+- [order-of-a-recovery](order-of-a-recovery.md): The survivors stop their replicas before one takes over. It lists what must be closed before a power cut can need no operator.
+- [no-recovery-from-a-minority](no-recovery-from-a-minority.md): The metadata is forced in place only if most servers survive.
+- [rescue](rescue.md): Stopped folders become a backup, and a note keeps the old cluster from starting.
+- [replacing-a-cluster](replacing-a-cluster.md): A replacement has new credentials, a gateway serves one cluster, and a paused gateway must answer first.
+- [seeds-for-good](seeds-for-good.md): Why a grown cluster keeps its seeds, and why it has no growth id.
+- [dropping-old-versions](dropping-old-versions.md): Why a cluster from before 0.4.0 needs the operator's word.
+- [old-rules-behind-one-door](old-rules-behind-one-door.md): Why the rules of earlier releases have a class and a test, and no package.
 
 ## Placement and scale
 
@@ -163,6 +176,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [samples-or-changes](samples-or-changes.md): How an import tells samples from a log of changes.
 - [mqtt-subscriber](mqtt-subscriber.md): Why the bridge has an MQTT subscriber of its own, and dates messages by pings.
 - [restated-readings](restated-readings.md): Why a push has a second time, and how a feed corrects itself.
+- [what-may-verify](what-may-verify.md): Only a device that is declared to measure on request verifies.
+- [newer-but-unusable](newer-but-unusable.md): What the bridge and the feed's follower do with input that they cannot use, with retained messages, and with one client id for two connections.
 
 ## Tools and security
 
@@ -170,6 +185,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [operators-view](operators-view.md): Usage is counted in each leader's memory, and only the metadata leader exports the cluster's health. Bulk writes and links to next pages now work behind ordinary proxies.
 - [map-page](map-page.md): The map page needs neither the operator's token nor the internet.
 - [gis-and-generated-clients](gis-and-generated-clients.md): GIS tools get layers by OGC API - Features, from the ordinary query path. The API was also changed so that a generated Python client works.
+- [safe-defaults](safe-defaults.md): HTTPS beyond loopback, and known names for requests without a key.
+- [ended-secrets](ended-secrets.md): One rule for revoked and replaced secrets, and why keys are off after the metadata is forced.
 
 ## The lab
 
@@ -210,6 +227,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [checking-0.4.0](checking-0.4.0.md): The last checks before 0.4.0: their finds, the runs on the final code, what was not run, and each changed test.
 - [contradictions](contradictions.md): What became of fourteen pairs of pages that disagreed.
 - What was run for each lead: [histories](leads-histories.md), [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
+- [checking-the-connectors-and-files](checking-the-connectors-and-files.md): Replies, MQTT, feeds, imports and OGC beside 0.4.0. It found eleven faults in the fixes.
+- [checking-readings-and-watches](checking-readings-and-watches.md): A burn with pushes and watches found changes that were skipped in silence. Junk lines, backups and the rule on neighbours held.
 
 ## Figures of releases
 
