@@ -220,8 +220,14 @@ final class ForcedRecovery {
 
     private CompletableFuture<State> waive() {
         requireCaller(metadata.topology());
-        return new Resumption(host, metadata, watch, surveys)
-                .run(found().last())
+        Resumption resumption = new Resumption(host, metadata, watch, surveys);
+        // If the only voter's folder is a copy, the lost servers are the real cluster, so as many must survive as for
+        // forcing it.
+        boolean leavesServersBehind = resumption.requireAnswersBesideLoneVoter(found().last(), lost);
+        return (leavesServersBehind && !ofCopies
+                        ? Survivors.find(metadata, watch).thenAccept(Survivors::requireMostServers)
+                        : Futures.done())
+                .thenCompose(_ -> resumption.run(found().last()))
                 .thenApply(lines -> {
                     report = lines;
                     return metadata.topology().isRecovering() || !lost.isEmpty() ? State.EXAMINING : State.DONE;

@@ -21,7 +21,6 @@ record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Survey
 
     /** Gives lines for the operator. */
     CompletableFuture<List<String>> run(Diagnosis found) {
-        requireAnswersBesideLoneVoter(found);
         RetryDeadline deadline = new RetryDeadline(host, RetryDeadline.USUAL_NANOS);
         return Futures.each(
                         found.holders(found.leaderless().getFirst()),
@@ -35,21 +34,27 @@ record Resumption(Host host, MetadataCache metadata, MetadataWatch watch, Survey
                         allLead ? "Every group has a leader." : "Some groups have no leader yet; see status."));
     }
 
-    /** A folder with the only vote may be a copy from while the cluster grew, and the servers that it lists would know. */
-    private void requireAnswersBesideLoneVoter(Diagnosis found) {
+    /**
+     * A folder with the only vote may be a copy from while the cluster grew, and the servers that it lists would know. So each must
+     * answer or be {@code lost}. Says whether any of those is silent.
+     */
+    boolean requireAnswersBesideLoneVoter(Diagnosis found, List<String> lost) {
         Topology known = metadata.topology();
+        if (!watch.knowledge().votesAlone()
+                && known.membersOf(Topology.METADATA_GROUP).size() != 1) {
+            return false;
+        }
         List<String> silent = known.serverNames().stream()
                 .filter(server -> !found.answers(server) && known.writtenOffAt(server) == 0)
                 .toList();
-        boolean hasOneVoter = watch.knowledge().votesAlone()
-                || known.membersOf(Topology.METADATA_GROUP).size() == 1;
-        if (hasOneVoter && !silent.isEmpty()) {
+        if (!lost.containsAll(silent)) {
             throw new Refusal(
                     Refusal.Code.CONFLICT,
                     "lost",
                     "these servers may have later data, and do not answer; start each, or stop it and name it as lost: "
                             + silent);
         }
+        return !silent.isEmpty();
     }
 
     private CompletableFuture<Void> requireLeaders() {

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.cluster.Group;
 import org.harbinger.index.MetadataWaits;
+import org.harbinger.index.Minorities;
+import org.harbinger.index.Rescues;
 import org.harbinger.index.SeedsMissing;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.metadata.Forks;
@@ -114,6 +116,40 @@ class GrowthStepTest {
         assertThat(cluster.completeIds("s0")).isEmpty();
         finishGrowing();
         cluster.assertHolds(sensors);
+    }
+
+    /** The folder may be a copy, and the newcomers the real cluster, so it goes on only as a new cluster. */
+    @ParameterizedTest
+    @EnumSource(from = "LISTS_A_NEWCOMER")
+    void shouldBeRescuedIfAllItsNewcomersDieForGood(Point point) {
+        growUntil(point);
+        NEWCOMERS.forEach(server -> cluster.machine(server).losePower());
+        restartFounderAfterAMinute();
+
+        Minorities.assertRefused(cluster.sim, cluster.node(), NEWCOMERS);
+
+        assertThat(cluster.completeIds("s0")).isEmpty();
+        Rescues.replace(cluster, List.of("s0")).assertHolds(sensors);
+    }
+
+    @Test
+    void shouldGoOnWithoutANewcomerThatIsNamedAsLostIfMostServersAnswer() {
+        growUntil(Point.HAS_SAVED_THAT);
+        cutPower();
+        cluster.start("s1", ALL);
+        restartFounderAfterAMinute();
+
+        cluster.await(cluster.node("s0").admin().forceRecovery(List.of("s2")));
+
+        cluster.assertHolds(sensors);
+    }
+
+    private void restartFounderAfterAMinute() {
+        cluster.runSeconds(2);
+        cluster.machine("s0").crash();
+        cluster.runSeconds(60);
+        cluster.start("s0", ALL);
+        cluster.runSeconds(20);
     }
 
     private void growUntil(Point last) {
