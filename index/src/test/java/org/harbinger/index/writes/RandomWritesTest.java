@@ -229,11 +229,17 @@ class RandomWritesTest {
     /** A put keeps the secret or makes a new one. One that had ended would be refused however the writes were ordered. */
     private Write anyKey() {
         boolean keepsSecret = random.nextInt(2) == 0;
-        Function<Optional<ApiKey>, ApiKey> change =
-                old -> old.filter(_ -> keepsSecret).orElseGet(() -> new ApiKey("app", "hash" + secrets++, 10));
         return random.nextBoolean()
-                ? node -> promising(node.admin().changeKey("app", false, change), key -> Optional.of(key))
+                ? node -> putKey(node, keepsSecret)
                 : node -> promising(node.admin().deleteKey("app"), Optional.empty());
+    }
+
+    /** A put of a new secret promises the one that was sent, whatever its reply says. */
+    private CompletableFuture<?> putKey(IndexNode node, boolean keepsSecret) {
+        ApiKey fresh = new ApiKey("app", "hash" + secrets++, 10);
+        return keepsSecret
+                ? promising(node.admin().changeKey("app", false, old -> old.orElse(fresh)), key -> Optional.of(key))
+                : promising(node.admin().putKey(fresh), Optional.of(fresh));
     }
 
     private Write anySettings() {
