@@ -175,7 +175,18 @@ class RandomWritesTest {
         Sensor sensor = random.nextBoolean()
                 ? Sensor.of(id, TestCluster.KIND, "north", 51.46, -0.19)
                 : new Sensor(
-                        id, TestCluster.KIND, "south", 51.54, -0.06, "Quay", 20, 6, true, true, true, Map.of("a", "b"));
+                        id,
+                        TestCluster.KIND,
+                        "south",
+                        51.54,
+                        -0.06,
+                        "Quay",
+                        20,
+                        6,
+                        true,
+                        true,
+                        false,
+                        Map.of("a", "b"));
         return switch (random.nextInt(3)) {
             case 0 -> node -> promising(node.registry().put(sensor), Optional.of(sensor));
             case 1 -> node -> promising(node.registry().putAll(List.of(sensor)), Optional.of(sensor));
