@@ -236,7 +236,8 @@ final class CatalogRestore {
         if (!silent.isEmpty()) {
             lines.add(line(SILENT, silent));
             lines.add(
-                    "Restart each with this cluster's credentials. Then run this again, or resume one with: harbinger gateways resume ID");
+                    "Restart each with this cluster's credentials. Then run this again, which also brings back any sensor that was"
+                            + " removed meanwhile, or resume one with: harbinger gateways resume ID");
         }
         return lines;
     }
