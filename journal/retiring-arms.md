@@ -76,6 +76,7 @@ That rule costs one read of each such sensor, in the first storm that reaches it
   In one run of four hours on sped-up clocks, the worst hour had 29 contacts, and no `seq` fell. Its first version failed in its set-up, since 0.4.0 cancels the arm of a dock that is read all the time.
 - `ReleasedArmsTest` does the same in the simulation, from folders that 0.4.0 made, with devices that report 15 times an hour.
 - `RetiredArmsTest` converts 720 states from 0.4.0's random logs. No sensor with an arm on record is read faster than 0.4.0 read it, and a row that arrives later converts as one in place does.
-- 36 fresh burn seeds passed.
+- Four planted faults each failed one of those tests: no `arms_lost_ms`, no charge for clearing a cap, no numbers passed, and a tombstone without its cap.
+- 66 fresh burn seeds passed. None of them has an arm.
 
 The reference gateway and the lab's baselines still have their code for arms. No server of this release reaches it, and a gateway that was never sent an arm rejects every report.
