@@ -54,7 +54,7 @@ One junk line does end a pushed closure, and leaves a sensor that pushes only on
 | 320 in which three or ten of a town's sensors truly turn: all the rest are sure of it | 207 | 205 |
 | The same 320: one of the rest is still sure of its old level | 8 | 9 |
 
-One story had an old bug. After an earlier flood, ten air monitors went from 25 to 65, and a neighbour was sure at 0.987 of a level over 100, with an `expected` of 7,266.
+One story had an old bug. After an earlier flood, ten air monitors went from 25 to 65, and a neighbour was sure at 0.987 of a level over 100, with an `expected` of 7,266. [That has been fixed](bugs/undone-storm-garbles-the-next.md).
 
 ## The changed tests
 

@@ -75,6 +75,34 @@ We chose the fewest wrong labels. **It costs calibration:** either phase alone i
 The weights were chosen on these fleets, which include the test's. The gauges that are still rejected have an unread level and a forecast too wide for so narrow a range.
 
 
+## Whole replays
+
+*New* is 0.4.0 with only the forecasts and patrols of 3984d376 put in. Each cell is one run on recorded traces, and none was repeated. The new storms were judged against the twin and the poller of the old ones, with `quality` and `slices` worked out from the reports.
+[A later fix](bugs/undone-storm-garbles-the-next.md) ran only in the small towns, where no mean moved by over 0.002, or 1% of the contacts.
+
+| | 0.4.0 | New |
+|---|---|---|
+| `harborline-day`, seed 792379: contacts | 2.967 | 2.959 |
+| Gates that fail | None | **`slices` against one poller: false bays in hour 12, by 7%** |
+| `storm-front`: contacts | 3.870 | 3.876 |
+| Above the twin in the worst minute, arriving and leaving | 44,840 and 30,921 | 43,365 and **38,582** |
+| Docks' calibration error, in the storm and as it leaves | 0.010 and 0.013 | **0.024 and 0.029** |
+| Rivers', as it leaves | 0.014 | 0.023 |
+| Gates that fail | `quality` (air listings, 0.44%), `slices` (least-asked bays, 2.32%) | The same two: 0.43% and 2.39% |
+| `storm-fifth`: contacts | 5.07 | 5.13 |
+| Above the twin, arriving and leaving | 26,630 and 25,176 | 26,376 and 25,527 |
+| Calibration error as it leaves: air, docks, rivers | 0.028, 0.016, 0.035 | 0.013, **0.026**, 0.028 |
+| `abstaining`, which fails | 3.23% | 3.25% |
+| `day-flood`, air and rivers alone: contacts | 11.63 and 6.37 | 11.65 and 6.16 |
+| Gates that fail | `abstaining`; `slices` (a river hour, 8.3% missed) | The same two: **9.5%** |
+
+**The failed hour** looks like chance. The hour before it and two soon after were better by as much. The rule that decides takes five seeds and five pollers, so we ran that on the whole of 3984d376, which has the release's other changes too.
+It passed every gate at 3.10 contacts, and no hour failed, even against one poller.
+
+**Docks** are less well calibrated in both storms, and are just inside the target as `storm-front` leaves. That is probably a real cost, and we did not find its cause. The dearer minute as that storm leaves did not show in the smaller one.
+
+`storm-front` took 84 minutes with its twin and poller in a heap of 13 GB, and 73 minutes alone in 8 GB, on busy cores.
+
 ## What is left
 
 - Two sensors that swing wildly again and again still widen their neighbours' own curves, through the gradual spread. That gives no sure label, but can move `expected`, as the first table shows.
