@@ -36,12 +36,13 @@ None of the other options was built.
 
 ## Cost
 
-One run each, on a shared machine with a load of 50 to 90 on 32 cores. The sensors had no models.
+One run each, on a shared machine with a load of 80 to 170 on 32 cores. The sensors had no models.
 
 | Cluster | Folders given | Their size | Time | Of that, the backup | Most disk used |
 |---|---|--:|--:|--:|--:|
 | 10,000 sensors on five servers | 2 | 4 MB | 51 s | 3 s | 8 MB |
 | 600,000 sensors on three | 1 | 211 MB | 58 s | 6 s | 211 MB |
+| 2,000,000 sensors on one, so nothing was forced | 1 | 352 MB | 49 s | 29 s | 388 MB |
 
 Of each forced rescue, 35 s are the wait that makes the lost servers count their stop as long. It stays, since a lost server that restarts sooner asks for no holder.
 The command wants four times the folders' size free: for the copies, for the replicas that they give each other, and for the file.

@@ -48,7 +48,7 @@ class Rescue:
     def let_grow(self) -> None:
         """Readies a cluster of one for more servers."""
         if len(self.survivors) == 1:
-            self.cluster.signal(self.survivors[0], "TERM")
+            self.cluster.signal(self.survivors[0], "KILL")  # P57 times each TERM, but a lone server gives no notice.
             self.cluster.start(self.survivors[0])
             home = url(self.survivors[0])
             insist(lambda: self.cluster.command("servers", "recover", HARBINGER_URL=home), "the growth step", 5)
