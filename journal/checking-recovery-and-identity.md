@@ -34,6 +34,13 @@ The metadata was forced during an upgrade, the keys were confirmed, and the serv
 0.4.0 writes a key without its confirmation, and such a key looks like one from before the recovery. It errs on the safe side and `status` names the keys, so it was left. `KeysOffInUpgradeTest` is its expected failure.
 A server of 0.4.0 also serves keys that are off.
 
+### A failure of `RandomDisastersTest` that had vanished (the test's fault)
+
+Seed 2 of `shouldBecomeWholeFromABackupThatHasEveryId` failed on 2dd5b580: no id was added, yet the backup's mark did not cover the loss. It passes since minorities are rescued, but only because that changed its story.
+The first guess was that a refused write had taken the mark away. A rerun of that commit with a print at that place showed no such write in that seed.
+The metadata had been forced, and `RecoveryFinalizer` then clears the mark on purpose, since the lost servers may have added sensors. The test assumes that the metadata survives, and its faults do not ensure that.
+The assertion was left as it is. Another seed can fail the same way, if it forces the metadata in place and also loses a shard and part of the directory.
+
 ### Smaller things
 
 - `RandomWritesTest` failed on all six seeds, since one of its sensors still had `reports`, which is now refused. That flag is now off, and nothing else in its workload changed.
