@@ -293,7 +293,7 @@ final class Pushes {
                 || known.disputed()
                 || push.getTakenAtMs()
                         < Math.max(state.uplinks.lastMillis(slot), known.when().earliestMillis())) {
-            return true;
+            return !contradictsDoubtedReading(state, slot, push, value);
         }
         if (!known.says(value)) {
             return false;
@@ -322,6 +322,18 @@ final class Pushes {
             }
         }
         return true;
+    }
+
+    /** A sensor that is in doubt keeps its reading, so a second value for that time is still refused. */
+    private static boolean contradictsDoubtedReading(ShardState state, int slot, Push push, double value) {
+        NewestObservation known = state.newest.get(slot);
+        return state.uses(ClusterVersion.RELEASE_0_5)
+                && known != null
+                && known.disputed()
+                && known.source() == Source.PUSHED
+                && state.table.seq(slot) > 0
+                && state.table.takenAtMillis(slot) == push.getTakenAtMs()
+                && (float) state.table.value(slot) != (float) value;
     }
 
     /** A push with the date that it was admitted under. So two that arrive together keep their order, and a repeat is no younger. */

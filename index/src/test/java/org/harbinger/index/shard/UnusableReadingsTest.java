@@ -14,6 +14,7 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Range;
 import org.harbinger.index.shard.wire.Observe;
 import org.harbinger.index.shard.wire.Push;
+import org.harbinger.index.shard.wire.PushFate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,17 @@ class UnusableReadingsTest {
         String evidence() {
             return value == FAULT || value == BARE ? "unchecked" : OneDock.named(value);
         }
+    }
+
+    @Test
+    void aSecondValueForOneTimeIsStillRefusedWhileTheSensorIsInDoubt() {
+        long takenMillis = dock.nowMillis - 60_001;
+        dock.push(12, takenMillis);
+        dock.push(FAULT, dock.nowMillis);
+
+        assertThat(dock.push(5, takenMillis)).isEqualTo(PushFate.PUSH_FATE_CONTRADICTS);
+        assertThat(dock.push(12, takenMillis)).isEqualTo(PushFate.PUSH_FATE_KNOWN);
+        assertThat(probability()).isNaN();
     }
 
     @ParameterizedTest
