@@ -229,6 +229,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - What was run for each lead: [histories](leads-histories.md), [order and budget](leads-order-and-budget.md), [forecasts](leads-forecasts.md), [limits](leads-limits.md), [restores](leads-restore.md), [connectors](leads-connectors.md) and [searches](leads-searches.md).
 - [checking-the-connectors-and-files](checking-the-connectors-and-files.md): Replies, MQTT, feeds, imports and OGC beside 0.4.0. It found eleven faults in the fixes.
 - [checking-readings-and-watches](checking-readings-and-watches.md): A burn with pushes and watches found changes that were skipped in silence. Junk lines, backups and the rule on neighbours held.
+- [checking-recovery-and-identity](checking-recovery-and-identity.md): It found a founder that no command could bring back, and advice that led to two clusters. It gives a verdict on each changed test.
 
 ## Figures of releases
 
