@@ -111,6 +111,7 @@ with Field(3) as field:
     field.start_anew()
     run("restore", "b.gz", "--old-cluster-stopped")
     busy(4000)
+    field.heal()  # A server that has just seen its clock skip takes itself to be held up.
 
     worst = 0
     for dock in docks:
