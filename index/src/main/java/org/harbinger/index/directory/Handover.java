@@ -291,7 +291,6 @@ final class Handover {
                     Carried.Builder tombstone = LocationEpochs.leftBy(left)
                             .setDebtMs(left.getDebtMs())
                             .setLastSeq(left.getLastSeq())
-                            .setReadCap(left.getReadCap())
                             .setLedgerLost(left.getLedgerLost()
                                     || row.getIntent().getSensor().getWasShared());
                     if (left.getPushed().getNumbers() > 0) {
@@ -300,9 +299,6 @@ final class Handover {
                     // A repeat of a push whose clock is ahead would seem to be from after the removal.
                     if (left.getPushed().getLastMs() > clock.wallMillis()) {
                         tombstone.getPushedBuilder().setLastMs(left.getPushed().getLastMs());
-                    }
-                    if (left.hasReporting()) {
-                        tombstone.setReporting(left.getReporting().toBuilder().clearArm());
                     }
                     if (left.hasOpenCharge()) {
                         tombstone.setOpenCharge(left.getOpenCharge().toBuilder().setSuperseded(true));

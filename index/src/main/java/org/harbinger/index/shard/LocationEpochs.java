@@ -45,9 +45,15 @@ public final class LocationEpochs {
         return carried.getStay().toBuilder().setSinceMs(sinceMillis(carried)).build();
     }
 
-    /** Starts a tombstone, with what tells whether the id's next life is somewhere else, and which readings are older than its last. */
+    /**
+     * Starts a tombstone, with what tells whether the id's next life is somewhere else, which readings are older than its last, and
+     * whether its device may hold an arm.
+     */
     public static Carried.Builder leftBy(Carried carried) {
-        Carried.Builder left = Carried.newBuilder().setKind(carried.getKind());
+        Carried.Builder left = Carried.newBuilder().setKind(carried.getKind()).setReadCap(carried.getReadCap());
+        if (carried.hasReporting()) {
+            left.setReporting(carried.getReporting().toBuilder().clearArm());
+        }
         if (carried.hasPlace()) {
             left.setPlace(carried.getPlace());
         }

@@ -10,10 +10,12 @@ import java.util.stream.Stream;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Sensor;
+import org.harbinger.index.CappedSensors;
 import org.harbinger.index.StrandedGroups;
 import org.harbinger.index.TestCluster;
 import org.harbinger.index.directory.Registry.Registered;
 import org.harbinger.index.metadata.Topology;
+import org.harbinger.protocol.Radio.Reply;
 import org.harbinger.sim.SimDisk;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,27 @@ class StaleShardTest {
         contactsInABusyHour(giver, taker);
         assertThat(cluster.transmissions.get(taker.id())).hasSizeBetween(23, 25);
         assertThat(cluster.transmissions.get(giver.id())).hasSizeBetween(4, 5);
+    }
+
+    /** Its device may still hold an arm of 0.4.0, and only its tombstone says so. */
+    @Test
+    void shouldKeepTheReadCapOfASensorWhoseRemovalItMissed() {
+        setUp(false);
+        Sensor capped = sensors(forcedKind).getFirst();
+        cluster.reply = Reply.fresh(1); // Every kind can measure that.
+        CappedSensors.register(cluster, List.of(capped));
+        cluster.runSeconds(1);
+        cluster.machine(survivor).crash();
+        cluster.await(cluster.registry().delete(capped.id()));
+        cluster.runSeconds(1);
+        stranded.lost().forEach(server -> cluster.machine(server).crash());
+        recover();
+
+        cluster.await(cluster.registry().put(capped));
+
+        assertThat(CappedSensors.capOf(cluster, capped)).isEqualTo(CappedSensors.CAP);
+        cluster.runSeconds(1_000);
+        assertThat(contactsInABusyHour(capped)).isBetween(12, CappedSensors.CAP);
     }
 
     @Test

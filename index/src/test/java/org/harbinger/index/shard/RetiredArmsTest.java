@@ -141,6 +141,17 @@ class RetiredArmsTest {
         assertThat(state.readCap(state.table.slotOf("alone"))).isEqualTo(ReadCaps.NONE);
     }
 
+    /** A forced recovery writes a tombstone anew, and one from before the finalization has no cap yet. */
+    @Test
+    void shouldFindAnArmInATombstoneThatWasMadeFromAnother() {
+        Carried removed =
+                Carried.newBuilder().setReporting(behind(7).setMayHoldArm(true)).build();
+        Registration.Builder row =
+                Registration.newBuilder().setReadsPerHour(30).setCarried(LocationEpochs.leftBy(removed));
+
+        assertThat(RetiredArms.converted(row.build()).getCarried().getReadCap()).isEqualTo(15);
+    }
+
     private static Reporting.Builder behind(long endpoint) {
         Reporting.Builder record = Reporting.newBuilder();
         record.getOriginBuilder().setEndpoint(endpoint);
