@@ -39,7 +39,7 @@ if "OLD_HARBINGER" not in os.environ:
         sys.exit(2)
 
 with build, rigs.Rig(3, heap="400m") as rig:
-    rig.start_gateway(dict.fromkeys(IDS, 20))
+    rig.start_gateway(dict.fromkeys(IDS, 20), options=())  # The old gateway verifies every device.
     rig.must("POST", "/v1/sensors", [{**AIR, "id": id, "lat": 51 + n / 100, "lon": 0} for n, id in enumerate(IDS)])
     for _ in range(4):
         rig.values.update({id: round(random.uniform(15, 25), 1) for id in IDS})

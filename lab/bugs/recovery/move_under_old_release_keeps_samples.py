@@ -15,7 +15,7 @@ How often: 2 of 2 runs, with aa481e6.
 
 import time
 
-from common import CONTROL, NEW, OldCluster, use_build, verdict
+from common import CONTROL, NEW, OldCluster, give_up, stamp, use_build, verdict
 from rig import until
 
 HERE = {"kind": "bike-dock", "gateway": "g", "reads_per_hour": 1, "lat": 51.5, "lon": 0.1}
@@ -56,7 +56,9 @@ with OldCluster(1) as rig:
     )
     rig.command("import", "history.csv", "--history")
     for id in (MOVED[1], REMOVED[1]):
-        rig.push(id, 9, sampled)
+        line = {"id": id, "value": 9, "taken_at": stamp(sampled)}
+        refused = rig.must("POST", "/v1/readings", [line]).get("refused") or []
+        all("before the sensor's last move" in row["detail"] for row in refused) or give_up(refused)
     verdict(
         [
             f"{id} is a {row['label']} at {row['probability']}, on a value from 5 km away"
