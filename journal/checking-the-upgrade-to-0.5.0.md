@@ -38,7 +38,7 @@ The manual now says to restart such devices.
 - By reading only: each new rule for pushes, readings and their order is behind version 10. A watch now sends 0.4.0 other negative values of `since_entry`, which it takes for a whole watch, as it should.
   A quiet shard is converted by its leader's entry, which `RulesVersionTest` covers.
 
-The changes to forecasts and to the recovery were not read here. A forced recovery beside a server of 0.4.0 was not tried, nor a gateway of one release under load from servers of the other.
+The changes to forecasts and to the recovery were not read here. A forced recovery beside a server of 0.4.0 was not tried.
 
 ## The deleted tests
 
