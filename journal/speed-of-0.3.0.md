@@ -1,7 +1,7 @@
 # Timing 0.3.0
 
 We planned six runs on one 32-core AMD EPYC virtual machine, with the new seed 70913. Ours were of 719c7711. **Only two ran to their end,** and none was repeated.
-[The results](../docs/results/speed.md) have the figures.
+The figures are [below](#throughput).
 
 | Run | What happened | Seconds that the cores waited for their host |
 |---|---|--:|
@@ -11,6 +11,21 @@ We planned six runs on one 32-core AMD EPYC virtual machine, with the new seed 7
 | `peak-scattered` | Its field could not bind a port, probably because we started it at the same moment as the watches' trial. | |
 | `peak-faults` | We added `--queries-while-loading`, which sends this scenario's 20,000 a second. Loading took most of our limit of 480 s, which ended the run before its first fault. | 9 |
 | 0.2.0 | The host was busy, and our limit ended it before its report. At 20,000 a second for 8 s, 55,998 queries failed, the no-wait p99 was 1,015 ms, and a core-second gave 1,246. We draw no comparison from it. | 391 |
+
+## Throughput
+
+| Engine | Queries a second | Timed for, s | No-wait p50 / p99, ms | Large p99, ms | Queries a core-second | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| Harbinger | 12,000 | 8 | 0.6 / 3.7 | 6 | 2,366 | 0 |
+| | 20,000 | 60 | 0.6 / 4.0 | 7 | 2,955 | 0 |
+| | 30,000 | 60 | 0.8 / **12.9** | 8 | 3,442 | 0 |
+| | 40,000 | 8 | 1.5 / **313** | 32 | 3,687 | 0 |
+| Lucene | 12,000 | 8 | 0.6 / 3.8 | 9 | 3,406 | 18 |
+| | 20,000 | 10 | 0.6 / 3.3 | 8 | 3,529 | 0 |
+| | 30,000 | 8 | 0.7 / 3.8 | 8 | 3,540 | 0 |
+| | 40,000 | 8 | 1.3 / 7.7 | 10 | 3,587 | 0 |
+
+At the highest rate at which each kept the bounds, Harbinger answered 0.82 times Lucene's queries for each core.
 
 ## Watches
 
