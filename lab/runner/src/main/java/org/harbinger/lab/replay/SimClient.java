@@ -16,6 +16,7 @@ import org.harbinger.api.Gateway;
 import org.harbinger.api.Kind;
 import org.harbinger.api.PushedReading;
 import org.harbinger.api.Query;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.api.WatchEvent;
 import org.harbinger.client.Watch;
@@ -26,6 +27,7 @@ import org.harbinger.index.calls.Futures;
 import org.harbinger.index.calls.Precondition;
 import org.harbinger.index.calls.RequestArrival;
 import org.harbinger.index.directory.Registry;
+import org.harbinger.index.metadata.ClosedParts;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.traffic.PlannedQuery;
@@ -179,10 +181,21 @@ public final class SimClient implements ClusterUnderTest {
 
     @Override
     public CompletableFuture<List<Held>> lookUp(List<String> ids) {
-        return call(node -> node.registry().getAll(ids, false))
+        return call(node -> wholeLookUp(node, ids))
                 .thenApply(found -> found.stream()
                         .map(row -> new Held(row.sensor(), row.modelVersion()))
                         .toList());
+    }
+
+    /** Over HTTP, a look-up that a restore may have left short says {@code complete: false}. Here it fails, and is repeated. */
+    private static CompletableFuture<List<Registry.Registered>> wholeLookUp(IndexNode node, List<String> ids) {
+        boolean mayHaveLacked = new ClosedParts(node.topology()).mayLackSensors();
+        return node.registry().getAll(ids, false).thenApply(found -> {
+            if (found.size() < ids.size() && (mayHaveLacked || new ClosedParts(node.topology()).mayLackSensors())) {
+                throw new Refusal(Refusal.Code.UNAVAILABLE, "the cluster may lack sensors");
+            }
+            return found;
+        });
     }
 
     @Override
