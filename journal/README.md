@@ -230,6 +230,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [checking-the-connectors-and-files](checking-the-connectors-and-files.md): Replies, MQTT, feeds, imports and OGC beside 0.4.0. It found eleven faults in the fixes.
 - [checking-readings-and-watches](checking-readings-and-watches.md): A burn with pushes and watches found changes that were skipped in silence. Junk lines, backups and the rule on neighbours held.
 - [checking-recovery-and-identity](checking-recovery-and-identity.md): It found a founder that no command could bring back, and advice that led to two clusters. It gives a verdict on each changed test.
+- [checking-the-upgrade-to-0.5.0](checking-the-upgrade-to-0.5.0.md): The real 0.4.0 rolled forward, back and forward, with armed devices too. A recovery dropped a removed sensor's read cap.
+- [checking-the-merged-fixes](checking-the-merged-fixes.md): The promise check, fresh burn seeds and the bugs' scripts on all the fixes together, and tests that fail only for a cause.
 
 ## Figures of releases
 
