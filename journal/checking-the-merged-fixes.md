@@ -10,14 +10,15 @@ Each fix had its own tests, and most had an independent check. This page has wha
 | The 18 scripts in Python that showed this release's bugs, unchanged | 4809d8e6 | 17 hold. The other restores under the old credentials, which is now refused. Its copy in `lab/bugs/budget` makes new ones. |
 | The burn's seeds 10510001 to 10510030, 20510001 to 20510012 and 30510001 to 30510012 | 4809d8e6 | 53 of 54 pass. The other is traced below. |
 
-**Most of those seeds needed the operator.** At least 29 of the 54 waited for a step, and 7 forced a recovery, apart from planned disasters. An earlier count was 84 of 1,099, but it may not have counted the same steps, and we did not run these seeds on 0.4.0.
-Settle that before working on the power cut beside a dead server.
+**Over half of those seeds needed the operator,** apart from planned disasters: 29 of the 54 waited for a step, and 7 forced a recovery. On 0.4.0 the same seeds give 32 and 7. Of the 30 on five or more servers, 16 waited, and 17 did on 0.4.0.
+So the fixes made that no worse. But the 84 of 1,099 in [an older burn](final-burn.md) is no longer the figure to beat.
 
 ## A sensor that seemed lost
 
 Seed 10510022 reported that an acknowledged sensor was gone. It has two servers and five rescues, so we first suspected the rescue. But each of the five files had the sensor.
 Printing the time of the look-up settled it. It came 1.2 s into the first restore, while both new servers said that they were restoring. Over HTTP that reply has `complete: false`, and the simulated client had no such flag.
 It now repeats a look-up that lacks an id while the cluster may lack sensors. With only that change, the seed passes on the same commit.
+A second reader found that a lasting loss is still caught, but that a removed sensor would no longer be registered again during a recovery. So the look-up is repeated only for a sensor that should be there.
 
 ## Expected failures
 

@@ -53,3 +53,4 @@ Two refused lines with one time were each taken as the later, which moved the ne
 
 The promise check's story of bad lines (P126) failed on this change. Its first line is dated in the future, which now puts the sensor in doubt. Its third gives another value for the time of the sensor's reading, and counted as `unchanged` where it had been refused.
 A doubt hid what the newest value was. The sensor still keeps its reading, so the push is now compared with that. Only the reply changes. We first blamed the story, and it is unchanged.
+A second reader then found that this refused a late correction too, so a line with an `as_of` is exempt.

@@ -324,10 +324,11 @@ final class Pushes {
         return true;
     }
 
-    /** A sensor that is in doubt keeps its reading, so a second value for that time is still refused. */
+    /** A sensor that is in doubt keeps its reading, so a second value for that time is still refused, unless it is a correction. */
     private static boolean contradictsDoubtedReading(ShardState state, int slot, Push push, double value) {
         NewestObservation known = state.newest.get(slot);
         return state.uses(ClusterVersion.RELEASE_0_5)
+                && push.getAsOfMs() == 0
                 && known != null
                 && known.disputed()
                 && known.source() == Source.PUSHED

@@ -50,6 +50,26 @@ class UnusableReadingsTest {
     }
 
     @Test
+    void aLateCorrectionIsNotRefusedWhileTheSensorIsInDoubt() {
+        long takenMillis = dock.nowMillis - 60_001;
+        new Line(12, takenMillis, takenMillis).sendTo(dock);
+        dock.push(FAULT, dock.nowMillis - 1_001);
+        Push.Builder correction = Push.newBuilder()
+                .setId("s")
+                .setValue(5)
+                .setTakenAtMs(takenMillis)
+                .setAsOfMs(dock.nowMillis);
+
+        assertThat(Pushes.apply(
+                        dock.state,
+                        Observe.newBuilder()
+                                .setAtMs(dock.nowMillis)
+                                .addPushes(correction)
+                                .build()))
+                .containsExactly(PushFate.PUSH_FATE_KNOWN);
+    }
+
+    @Test
     void aSecondValueForOneTimeIsStillRefusedWhileTheSensorIsInDoubt() {
         long takenMillis = dock.nowMillis - 60_001;
         dock.push(12, takenMillis);

@@ -10,9 +10,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.harbinger.api.Refusal;
 import org.harbinger.api.Sensor;
 import org.harbinger.field.world.City;
 import org.harbinger.field.world.World;
+import org.harbinger.index.calls.Futures;
 import org.harbinger.lab.evidence.LoggedContact;
 import org.harbinger.lab.evidence.ReadBack;
 import org.harbinger.lab.evidence.RecentContacts;
@@ -22,6 +24,7 @@ import org.harbinger.lab.load.CityLoader;
 import org.harbinger.lab.load.ClusterUnderTest;
 import org.harbinger.lab.load.Retry;
 import org.harbinger.lab.replay.Replay;
+import org.harbinger.lab.replay.SimClient;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -225,13 +228,21 @@ final class Editor {
         });
     }
 
+    /** A sensor that was removed is rightly absent even while the cluster may lack others, so its next edit need not wait. */
+    private CompletableFuture<List<ClusterUnderTest.Held>> lookUp(Subject subject) {
+        return cluster.lookUp(List.of(subject.fields.id()))
+                .exceptionallyCompose(failure -> !subject.registered
+                                && Futures.cause(failure) instanceof Refusal refusal
+                                && SimClient.MAY_LACK.equals(refusal.parameter())
+                        ? CompletableFuture.completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     private CompletableFuture<?> readBack(Subject subject) {
         String id = subject.fields.id();
-        return Retry.<List<ClusterUnderTest.Held>>untilDone(cluster, () -> cluster.lookUp(List.of(id)))
-                .thenAccept(held -> {
-                    @Nullable
-                    Sensor found = held.isEmpty() ? null : held.getFirst().sensor();
-                    replay.judge().readBack(new ReadBack(id, subject.registered ? subject.fields : null, found, 0, 0));
-                });
+        return Retry.untilDone(cluster, () -> lookUp(subject)).thenAccept(held -> {
+            @Nullable Sensor found = held.isEmpty() ? null : held.getFirst().sensor();
+            replay.judge().readBack(new ReadBack(id, subject.registered ? subject.fields : null, found, 0, 0));
+        });
     }
 }

@@ -36,6 +36,9 @@ import org.harbinger.runtime.Loop;
 
 /** The apps and the operator of a simulated cluster. Each call of the operator goes to a server picked at random. */
 public final class SimClient implements ClusterUnderTest {
+    /** The parameter of the refusal that stands for a look-up with {@code complete: false}. */
+    public static final String MAY_LACK = "complete";
+
     public static final Duration OPERATOR_TIMEOUT =
             Duration.ofNanos(Registry.TIMEOUT_NANOS).plusSeconds(5);
     public static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
@@ -192,7 +195,7 @@ public final class SimClient implements ClusterUnderTest {
         boolean mayHaveLacked = new ClosedParts(node.topology()).mayLackSensors();
         return node.registry().getAll(ids, false).thenApply(found -> {
             if (found.size() < ids.size() && (mayHaveLacked || new ClosedParts(node.topology()).mayLackSensors())) {
-                throw new Refusal(Refusal.Code.UNAVAILABLE, "the cluster may lack sensors");
+                throw new Refusal(Refusal.Code.UNAVAILABLE, MAY_LACK, "the cluster may lack sensors");
             }
             return found;
         });
