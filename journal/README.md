@@ -84,6 +84,8 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [loop-balancing](loop-balancing.md): The slowest queries were queueing on one thread while others were idle. A connection now moves to a shorter queue, and searches that may wait give way to those that may not.
 - [forty-thousand](forty-thousand.md): Three warm servers answered 40,000 queries a second within the latency bound, but only for seconds, and in one run of three. The target is not shown to be met.
 - [peers](peers.md): We compared queries for each core with Lucene, PostGIS and Valkey. Lucene was the best, and the goal of twice its rate was missed.
+- [where-the-time-goes](where-the-time-goes.md): Each phase of the main job at full size beside its limit, and what stands in the way.
+- [two-attempts-at-speed](two-attempts-at-speed.md): Shared blocks of rows, and less background work. Neither was landed.
 
 ## Background work and warm-up
 
@@ -201,6 +203,7 @@ Subjects: [forecasts](#forecasts) · [choosing what to read](#choosing-what-to-r
 - [contacts.svg](contacts.svg): A plot of errors against contacts for each of those policies and an early planner.
 - [mending-the-burn](mending-the-burn.md): What became of the burn seeds that were called false alarms.
 - [leads-checks](leads-checks.md): How the promise check was tightened, and why some tests pass by luck.
+- [light-load](light-load.md): A load that sends 150,000 queries a second, and what it costs. The old one was not what held the servers back.
 
 ## Independent checks
 
