@@ -53,7 +53,8 @@ The budget's classes were judged by the names of their cases, except those marke
 | `RestoredNumbersTest` (read) | Only the numbers of reports. `RecoveryTest` and `RandomRestoresTest` cover those of reads. |
 | `RestoreBeforeFinalizingTest` (read) | No. It needs a server at version 8. |
 | The single cases in `GatewayFaultsTest`, `RogueGatewayTest`, `SensorProblemsTest`, `SecondClusterTest` and `StoredOutOfServiceTest`, and `OldDemandTest` (all read) | No. Each needs an arm or a report. |
-| The other tests of arms, `StockBudgetTest`, `GatewayEndpointTest` and `CusumDetectorTest` | No, by their names. |
+| `StockBudgetTest`, `GatewayEndpointTest` (both read later) | **In part, and not replaced.** Their cluster cases need a leader that arms. But the first also had a property test of `SharedBudget`'s arithmetic, which old entries still use. The second restarted a gateway behind a new endpoint, beside a live arm. |
+| The other tests of arms, and `CusumDetectorTest` | No, by their names. |
 
 The deleted scripts, and the changes to the burn and the promise check, were not read.
 
