@@ -15,7 +15,7 @@ import org.harbinger.api.Sensor;
  */
 public final class Ledger {
     private static final long EARLY_MILLIS = 260_000;
-    static final long WINDOW_MILLIS = 3_640_000;
+    public static final long WINDOW_MILLIS = 3_640_000;
 
     /** A reading answers every query for five seconds, so another sooner would be wasted. */
     private static final long REST_MILLIS = 5_500;

@@ -44,7 +44,7 @@ import org.harbinger.index.metadata.Tickets;
 import org.harbinger.index.metadata.Tickets.Admission;
 import org.harbinger.index.metadata.Topology;
 import org.harbinger.index.metadata.wire.WriteStamp;
-import org.harbinger.index.shard.ArmLiabilities;
+import org.harbinger.index.shard.old.ArmLiabilities;
 import org.harbinger.index.shard.wire.Carried;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

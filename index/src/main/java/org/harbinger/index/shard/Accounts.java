@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.harbinger.api.Sensor;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Charge;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;

@@ -3,6 +3,7 @@ package org.harbinger.index.shard;
 import java.util.stream.IntStream;
 import org.harbinger.api.Kind;
 import org.harbinger.core.forecast.Forecaster;
+import org.harbinger.index.shard.old.OldRules;
 
 /**
  * Neighbours that all send one fault code look like a storm, until the operator declares the code. That storm cannot be told from a

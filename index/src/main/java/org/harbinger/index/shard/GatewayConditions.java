@@ -1,11 +1,12 @@
 package org.harbinger.index.shard;
 
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.GatewayNews.Condition;
 
 /** Applies what the leader has found of its gateways, so that every replica knows which sensors cannot be read. */
-final class GatewayConditions {
+public final class GatewayConditions {
     private GatewayConditions() {}
 
     static void follow(ShardState state, GatewayNews news) {
@@ -23,7 +24,7 @@ final class GatewayConditions {
         }
     }
 
-    static boolean isCutOff(GatewayNews gateway) {
+    public static boolean isCutOff(GatewayNews gateway) {
         return gateway.getCondition() == Condition.CONDITION_SILENT
                 || gateway.getCondition() == Condition.CONDITION_PAUSED;
     }

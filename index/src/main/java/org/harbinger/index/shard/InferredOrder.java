@@ -6,6 +6,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.LastReport;
 import org.jspecify.annotations.Nullable;
 

@@ -123,7 +123,7 @@ public final class LocationEpochs {
     }
 
     /** A move that is dated in the future, by a clock that has since been set back, was no later than now. */
-    void correct(int slot, long nowMillis) {
+    public void correct(int slot, long nowMillis) {
         LocationEpoch stay = get(slot);
         if (Math.max(stay.getSinceMs(), stay.getNudgedAtMs()) > nowMillis + EvidenceAge.SKEW_MILLIS) {
             set(
@@ -144,7 +144,7 @@ public final class LocationEpochs {
     }
 
     /** Whether a sample of that date is from before the sensor came to its place. */
-    boolean rulesOut(int slot, long takenMillis) {
+    public boolean rulesOut(int slot, long takenMillis) {
         return has(slot) && takenMillis <= get(slot).getSinceMs();
     }
 

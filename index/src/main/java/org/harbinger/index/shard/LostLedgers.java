@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Distrust;
 import org.harbinger.index.shard.wire.Registration;
@@ -16,7 +17,7 @@ public final class LostLedgers {
     public static final long LOST_CHARGES = 1 << 20;
 
     /** A floor is a time in microseconds. No sensor's own reads and pushes come near this. */
-    static final long LEAST_LEAPT_SEQ = 1L << 48;
+    public static final long LEAST_LEAPT_SEQ = 1L << 48;
 
     private LostLedgers() {}
 

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.ClockSteps;
 import org.harbinger.index.shard.wire.GatewayClock;
@@ -182,7 +183,7 @@ public final class Misdating {
     }
 
     /** Whether it has a reading whose date counts for nothing. */
-    static boolean isUndated(ShardState state, int slot) {
+    public static boolean isUndated(ShardState state, int slot) {
         return state.table.seq(slot) != 0 && state.contents.forecaster().lastReadMillis(slot) == Long.MIN_VALUE;
     }
 

@@ -5,7 +5,8 @@ import org.harbinger.core.table.TimeInterval;
 import org.jspecify.annotations.Nullable;
 
 /** Each slot's {@link NewestObservation}, in 15 bytes while no interval is over a minute wide. For one thread. */
-record NewestColumn(NarrowColumn tags, NarrowColumn latestMillis, NarrowColumn widthMillis, NarrowColumn values) {
+public record NewestColumn(
+        NarrowColumn tags, NarrowColumn latestMillis, NarrowColumn widthMillis, NarrowColumn values) {
     private static final int PRESENT = 1;
     private static final int DATED = 2;
     private static final int DISPUTED = 4;
@@ -21,7 +22,7 @@ record NewestColumn(NarrowColumn tags, NarrowColumn latestMillis, NarrowColumn w
 
     /** Null if the sensor has said nothing. Every slot must be set before it is read. */
     @Nullable
-    NewestObservation get(int slot) {
+    public NewestObservation get(int slot) {
         int tag = (int) tags.get(slot);
         if (tag == 0) {
             return null;

@@ -11,7 +11,7 @@ import org.harbinger.index.shard.wire.Newest;
  * @param value NaN for "out of service". It is only ever compared, so a float is enough.
  * @param disputed whether they differ
  */
-record NewestObservation(Source source, TimeInterval when, float value, boolean disputed) {
+public record NewestObservation(Source source, TimeInterval when, float value, boolean disputed) {
     private static final Source[] SOURCES = Source.values();
 
     static NewestObservation of(Newest stored) {
@@ -26,7 +26,7 @@ record NewestObservation(Source source, TimeInterval when, float value, boolean 
         return SOURCES[ordinal];
     }
 
-    Newest stored() {
+    public Newest stored() {
         return Newest.newBuilder()
                 .setSource(source.ordinal())
                 .setWhen(SensorRows.stored(when))

@@ -10,12 +10,12 @@ import org.harbinger.core.table.TimeInterval;
  * @param dateMillis the date that it is stored with, which never makes it too young; {@link Long#MIN_VALUE} if its age is unknown
  * @param heardMillis a time that had surely come when it was applied, by which a date in the future is told
  */
-record Observation(Source source, double value, TimeInterval when, long dateMillis, long heardMillis) {
+public record Observation(Source source, double value, TimeInterval when, long dateMillis, long heardMillis) {
     /** The slowest radio that gateway.proto allows. */
-    static final long SLOWEST_RADIO_MILLIS = 10_000;
+    public static final long SLOWEST_RADIO_MILLIS = 10_000;
 
     /** Snapshots and backups hold the ordinals. */
-    enum Source {
+    public enum Source {
         /** Several sources, or one whose own order is lost. Only times compare it with another. */
         MIXED,
         /** The sensor measured it because a probe asked. No other observation can verify. */
@@ -41,7 +41,7 @@ record Observation(Source source, double value, TimeInterval when, long dateMill
         }
     }
 
-    boolean isOutOfService() {
+    public boolean isOutOfService() {
         return Double.isNaN(value);
     }
 }

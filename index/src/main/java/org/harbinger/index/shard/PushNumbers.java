@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sequence numbers that pushes have taken since each sensor's last charge, the sensors whose newest value is waiting for one, and
- * the reports that {@link PointOrder} keeps. {@link Pushes} has the rules. For one thread.
+ * the reports that {@code old.PointOrder} keeps. {@link Pushes} has the rules. For one thread.
  */
-final class PushNumbers {
+public final class PushNumbers {
     private final SensorTable table;
     private final NarrowColumn taken;
     /** The slots with {@link SensorTable#PUSH_WAITING}, so that the leader need not scan for them. */
@@ -37,15 +37,15 @@ final class PushNumbers {
     }
 
     /** Every slot must be set before it is read. */
-    void setTaken(int slot, long numbers) {
+    public void setTaken(int slot, long numbers) {
         taken.set(slot, numbers);
     }
 
-    boolean isWaiting(int slot) {
+    public boolean isWaiting(int slot) {
         return waiting.get(slot);
     }
 
-    void setWaiting(int slot, boolean waits) {
+    public void setWaiting(int slot, boolean waits) {
         if (waits != waiting.get(slot)) {
             waiting.set(slot, waits);
             table.setFlag(slot, SensorTable.PUSH_WAITING, waits);
@@ -57,11 +57,11 @@ final class PushNumbers {
     }
 
     @Nullable
-    LastReport lastReport(int slot) {
+    public LastReport lastReport(int slot) {
         return reports.get(slot);
     }
 
-    void setLastReport(int slot, @Nullable LastReport report) {
+    public void setLastReport(int slot, @Nullable LastReport report) {
         if (report == null) {
             reports.remove(slot);
         } else {

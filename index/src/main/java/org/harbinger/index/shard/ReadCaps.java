@@ -7,7 +7,7 @@ import org.harbinger.index.shard.wire.Carried;
 
 /**
  * A read cap leaves room in a sensor's 30 contacts for the reports of an arm that an earlier release may have sent it. Nothing can
- * cancel such an arm, and old gateways keep it alive, so only the operator ends a cap. {@link RetiredArms} sets them.
+ * cancel such an arm, and old gateways keep it alive, so only the operator ends a cap. {@code old.RetiredArms} sets them.
  */
 public final class ReadCaps {
     public static final int NONE = 0;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Replicas must agree on all of this, so a change needs a new cluster version. See journal/reading-order.md.
  */
-final class ReadingOrder {
+public final class ReadingOrder {
     /** How far a server's clock may be off before the others outvote it. */
     static final long MOST_CLOCK_ERROR_MILLIS = 2_000;
 
@@ -28,7 +28,7 @@ final class ReadingOrder {
     private static final double MOST_ROUNDED_SHARE = 0.05;
 
     /** How an observation compares with all that its sensor had said. */
-    enum Order {
+    public enum Order {
         LATER,
         /** Either may be the later, and they say the same. */
         ALIKE,
@@ -41,7 +41,7 @@ final class ReadingOrder {
     private ReadingOrder() {}
 
     /** Gives an observation its place, and stores a dispute or an "out of service". The caller stores a value. */
-    static Order admit(ShardState state, int slot, Observation seen) {
+    public static Order admit(ShardState state, int slot, Observation seen) {
         return admit(state, slot, seen, false);
     }
 
@@ -270,7 +270,7 @@ final class ReadingOrder {
     }
 
     /** Whether a value that has been admitted belongs at the end of the sensor's model. */
-    static boolean isNews(ShardState state, int slot, Observation seen, Order order) {
+    public static boolean isNews(ShardState state, int slot, Observation seen, Order order) {
         return order == Order.LATER
                 || (order == Order.ALIKE
                         && (seen.dateMillis() > state.contents.forecaster().lastReadMillis(slot)

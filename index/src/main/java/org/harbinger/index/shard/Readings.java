@@ -13,6 +13,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.index.shard.Observation.Source;
 import org.harbinger.index.shard.ReadingOrder.Order;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.ClockError;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Readings {
     /**
-     * Goes into each {@link Close} that holds an answer. Before cluster version 9, it says which release's rules apply: {@link
-     * PointReadings} has these, and {@link ReleasedReadings} the lower ones.
+     * Goes into each {@link Close} that holds an answer. Before cluster version 9, it says which release's rules apply: {@code
+     * old.PointReadings} has these, and {@code old.ReleasedReadings} the lower ones.
      */
     public static final int RULES = 6;
 
@@ -107,7 +108,7 @@ public final class Readings {
     }
 
     /** Gives the forecasts a value that a probe brought. */
-    static void teach(ShardState state, int slot, Observation seen) {
+    public static void teach(ShardState state, int slot, Observation seen) {
         double value = seen.value();
         long takenMillis = seen.dateMillis();
         if (OldRules.hasChosenSample(state, slot, takenMillis)) {
@@ -118,7 +119,7 @@ public final class Readings {
     }
 
     /** For an answer that can no longer be shown under its own number. */
-    static void takeAsPush(ShardState state, int slot, Observation seen, Order order) {
+    public static void takeAsPush(ShardState state, int slot, Observation seen, Order order) {
         if (!seen.isOutOfService() && ReadingOrder.isNews(state, slot, seen, order)) {
             Pushes.learn(state, slot, seen, Pushes.Use.SETS_VALUE);
         }
@@ -128,7 +129,7 @@ public final class Readings {
      * Whether a value that follows the shown reading may take its place, though it is no news. That keeps its arm alive while the
      * forecast rests on a later push or history.
      */
-    static boolean mayBeShown(ShardState state, int slot, Order order) {
+    public static boolean mayBeShown(ShardState state, int slot, Order order) {
         return order == Order.ALIKE
                 || (order == Order.EARLIER
                         && !state.table.has(slot, SensorTable.ANSWERED_OUT | SensorTable.OUTDATED)
@@ -136,7 +137,7 @@ public final class Readings {
     }
 
     /** A contact has brought no value. */
-    static void miss(SensorTable table, int slot) {
+    public static void miss(SensorTable table, int slot) {
         table.setMisses(slot, table.misses(slot) + 1);
     }
 
@@ -160,7 +161,7 @@ public final class Readings {
      * The leader, the other servers or the gateways may have the time that pushes are dated by, so the interval covers all. A greater
      * difference than a push's time may be off is left to {@link ReadingOrder}.
      */
-    static TimeInterval byAnyClock(ShardState state, long earliestMillis, long latestMillis) {
+    public static TimeInterval byAnyClock(ShardState state, long earliestMillis, long latestMillis) {
         ClockError error = state.time.getClockError();
         long leadMillis =
                 Math.abs(error.getGatewaysAheadMs()) <= EvidenceAge.SKEW_MILLIS ? error.getGatewaysAheadMs() : 0;
@@ -171,11 +172,12 @@ public final class Readings {
     }
 
     /** A contact may be logged long after it was heard. What came in between must not be taken for a date in the future. */
-    static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
+    public static long latestKnownMillis(ShardState state, int slot, long heardMillis) {
         return Math.max(Math.max(heardMillis, state.time.getWallMs()), state.uplinks.lastMillis(slot));
     }
 
-    static Observation observation(Source source, Close close, TimeInterval when, long dateMillis, long heardMillis) {
+    public static Observation observation(
+            Source source, Close close, TimeInterval when, long dateMillis, long heardMillis) {
         if (!isOutOfService(close)) {
             return new Observation(source, Precision.asWritten(close.getValue()), when, dateMillis, heardMillis);
         }
@@ -187,7 +189,7 @@ public final class Readings {
     }
 
     /** Null if the contact brought nothing, a sample of unknown or great age, or a value that the sensor cannot have measured. */
-    static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
+    public static @Nullable Observation ifUsable(ShardState state, int slot, Close close, Observation seen) {
         Kind kind = state.contents.kind();
         boolean possible = kind.accepts(seen.value(), state.table.capacity(slot))
                 && (!close.getIsBoolean() || kind.family() == Family.TWO_STATE);
@@ -210,7 +212,7 @@ public final class Readings {
         }
     }
 
-    static boolean isOutOfService(Close close) {
+    public static boolean isOutOfService(Close close) {
         return close.getEnding() == Ending.ENDING_OUT_OF_SERVICE;
     }
 }

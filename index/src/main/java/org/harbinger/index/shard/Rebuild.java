@@ -6,6 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.harbinger.index.shard.old.Comparison;
+import org.harbinger.index.shard.old.ModelComparison;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.runtime.Clock;
 import org.harbinger.runtime.Loop;

@@ -7,6 +7,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Depart;

@@ -88,7 +88,7 @@ public final class ReplacedReadings {
     }
 
     /** Runs what may give a sensor a newer reading. It is noted first, so whoever sees the new one finds the old one here. */
-    <T> T aroundGetting(ShardState state, int slot, Supplier<T> change) {
+    public <T> T aroundGetting(ShardState state, int slot, Supplier<T> change) {
         NewestObservation before = state.newest.get(slot);
         add(describe(state, slot));
         T result = change.get();
@@ -96,7 +96,7 @@ public final class ReplacedReadings {
         return result;
     }
 
-    void around(ShardState state, int slot, Runnable change) {
+    public void around(ShardState state, int slot, Runnable change) {
         var _ = aroundGetting(state, slot, () -> {
             change.run();
             return true;

@@ -6,12 +6,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import org.harbinger.core.arm.Arms;
 import org.harbinger.core.table.NarrowColumn;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules;
 import org.harbinger.core.table.UplinkSchedules.Schedule;
+import org.harbinger.index.shard.old.Arms;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Interval;
 import org.harbinger.index.shard.wire.LastReading;
@@ -21,7 +22,7 @@ import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.StoredSensor;
 
 /** Reads a shard's columns out as whole sensors. */
-record SensorRows(
+public record SensorRows(
         String kind,
         long tickMillis,
         SensorTable table,
@@ -37,7 +38,7 @@ record SensorRows(
         IntFunction<byte[]> models) {
 
     /** A slot as it would be placed anywhere else. Its debt counts from the last tick, so it errs on the high side. */
-    Registration.Builder registration(int slot, boolean withModel) {
+    public Registration.Builder registration(int slot, boolean withModel) {
         String id = table.id(slot);
         Registration.Builder row = Registration.newBuilder()
                 .setId(id)
@@ -147,7 +148,7 @@ record SensorRows(
         return new TimeInterval(stored.hasEarliestMs() ? stored.getEarliestMs() : Long.MIN_VALUE, stored.getLatestMs());
     }
 
-    static Interval.Builder stored(TimeInterval interval) {
+    public static Interval.Builder stored(TimeInterval interval) {
         Interval.Builder stored = Interval.newBuilder().setLatestMs(interval.latestMillis());
         return interval.isDated() ? stored.setEarliestMs(interval.earliestMillis()) : stored;
     }

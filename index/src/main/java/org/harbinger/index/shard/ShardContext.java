@@ -121,7 +121,7 @@ public final class ShardContext {
     }
 
     /** Commits a command at a group's leader, wherever that is. */
-    CompletableFuture<ByteString> submit(Group group, Command command) {
+    public CompletableFuture<ByteString> submit(Group group, Command command) {
         return replicas.submit(group.id(), topology().membersOf(group.id()), command.toByteString(), SUBMIT_TIMEOUT);
     }
 }

@@ -19,6 +19,7 @@ import org.harbinger.api.ClusterVersion;
 import org.harbinger.core.geo.Cells;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.calls.Futures;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Leaver;
 import org.harbinger.index.shard.wire.Open;
 import org.harbinger.index.shard.wire.Piece;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable copy of a shard, or of a range of it. Snapshots, splits and tidying all go through one, so a shard is
  * saved and rebuilt by the same code whatever the reason.
  */
-record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver> fences) {
+public record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver> fences) {
     private static final int FORMAT = 1;
     private static final int PART_FORMAT = 2;
 
@@ -67,7 +68,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
                 List.of());
     }
 
-    static Supplier<ShardImage> capture(ShardState state) {
+    public static Supplier<ShardImage> capture(ShardState state) {
         return capture(state, state.info(), state.contents.oldestChange());
     }
 
@@ -138,7 +139,7 @@ record ShardImage(StateHeader header, List<StoredSensor> rows, Collection<Leaver
         return range.getFromCell() <= cell && cell < range.getToCell();
     }
 
-    ShardImage with(StateHeader.Builder changedHeader) {
+    public ShardImage with(StateHeader.Builder changedHeader) {
         return new ShardImage(changedHeader.build(), rows, fences);
     }
 

@@ -10,7 +10,6 @@ import org.harbinger.api.Attributes;
 import org.harbinger.api.ClusterVersion;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.Arms;
 import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.Habits;
 import org.harbinger.core.forecast.LearningRules;
@@ -23,6 +22,8 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 import org.harbinger.core.table.UplinkSchedules;
 import org.harbinger.core.table.UplinkSchedules.Schedule;
+import org.harbinger.index.shard.old.Arms;
+import org.harbinger.index.shard.old.OldRules;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.GatewayNews;
 import org.harbinger.index.shard.wire.KindSpec;
@@ -50,31 +51,31 @@ public final class ShardState {
      */
     record Unanchored(long debtMillis, long change) {}
 
-    Contents contents;
-    final SensorTable table;
-    KindSpec kindSpec;
-    final NarrowColumn modelVersions;
+    public Contents contents;
+    public final SensorTable table;
+    public KindSpec kindSpec;
+    public final NarrowColumn modelVersions;
     final Map<String, OpenCharge> openCharges = new LinkedHashMap<>();
     final Map<String, Unanchored> unanchored = new LinkedHashMap<>();
     final Fences fences = new Fences();
 
     final DepartedSensors partings = new DepartedSensors();
-    final LocationEpochs locationEpochs = new LocationEpochs();
+    public final LocationEpochs locationEpochs = new LocationEpochs();
 
-    final PushNumbers pushNumbers;
-    final UplinkSchedules uplinks;
+    public final PushNumbers pushNumbers;
+    public final UplinkSchedules uplinks;
     /** Empty without {@link #saferRules}. */
-    final NewestColumn newest;
+    public final NewestColumn newest;
 
     /** Its machine gives it its own, which outlasts a rebuild. */
-    ReplacedReadings replaced = new ReplacedReadings();
+    public ReplacedReadings replaced = new ReplacedReadings();
 
     /** 0 for a sensor that has none. See {@link ReadCaps}. */
-    final NarrowColumn readCaps;
+    public final NarrowColumn readCaps;
     /** Empty from cluster version 10. */
-    Arms arms = new Arms();
+    public Arms arms = new Arms();
     /** The leader's latest report on each gateway. */
-    final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
+    public final Map<String, GatewayNews> gateways = new LinkedHashMap<>();
 
     long writableToCell;
     boolean awaitsActivation;
@@ -82,14 +83,14 @@ public final class ShardState {
     /** The newest cluster version whose rules the log has reached, or 0 before 9. It is stored, so every copy goes by the same. */
     int rulesVersion;
     /** See {@link Comparison}. Replicas may differ in it. */
-    boolean compared;
+    public boolean compared;
     /** See {@link ModelComparison}. Replicas may differ in it. */
-    boolean relearnt;
+    public boolean relearnt;
     /** When this process began to hold the shard, on its monotonic clock. It is not stored. */
     long heldSinceNanos;
 
-    ShardTime time;
-    UploadKindModel kindModel;
+    public ShardTime time;
+    public UploadKindModel kindModel;
 
     /** An empty state with the header's range, time and shared models. */
     ShardState(StateHeader header, RandomGenerator random, long nowNanos) {
@@ -170,17 +171,17 @@ public final class ShardState {
                         table.readsPerHour(slot), !table.device(slot).isEmpty(), readCap(slot));
     }
 
-    int readCap(int slot) {
+    public int readCap(int slot) {
         return (int) readCaps.get(slot);
     }
 
     /** How long until a sensor's bucket is full again, from the last tick. */
-    long debtMillis(int slot) {
+    public long debtMillis(int slot) {
         return rows().debtMillis(slot);
     }
 
     /** Whether entries are still applied as 0.4.0 applies them, arms included. */
-    boolean hasArms() {
+    public boolean hasArms() {
         return !uses(ClusterVersion.RELEASE_0_5);
     }
 
@@ -197,7 +198,7 @@ public final class ShardState {
                 && (writableToCell == contents.toCell() || isWritable(table.cell(slot)));
     }
 
-    boolean isWritable(long cell) {
+    public boolean isWritable(long cell) {
         return contents.fromCell() <= cell && cell < writableToCell;
     }
 
@@ -206,7 +207,7 @@ public final class ShardState {
         return rulesVersion >= version.number();
     }
 
-    boolean saferRules() {
+    public boolean saferRules() {
         return uses(ClusterVersion.SAFER_RULES);
     }
 
@@ -246,7 +247,7 @@ public final class ShardState {
     }
 
     /** For a sensor whose readings came without their order. */
-    void inferOrder(int slot) {
+    public void inferOrder(int slot) {
         newest.set(slot, saferRules() ? InferredOrder.of(this, slot) : null);
         if (saferRules()) {
             pushNumbers.setLastReport(slot, null);
@@ -334,7 +335,7 @@ public final class ShardState {
     }
 
     /** The highest number that a charge or a push has taken. An arm's reports may have higher ones. */
-    long highestSeq(int slot) {
+    public long highestSeq(int slot) {
         return table.lastSeq(slot) + pushNumbers.taken(slot);
     }
 
@@ -359,7 +360,7 @@ public final class ShardState {
     }
 
     /** Leaves a sensor with its habits and no evidence, so it is unchecked until it is read. */
-    void forgetReadings(int slot) {
+    public void forgetReadings(int slot) {
         table.setReading(slot, Double.NaN, 0, 0, 0);
         unvouch(slot);
         OldRules.forgetArm(this, slot);
@@ -379,7 +380,7 @@ public final class ShardState {
     }
 
     /** Stops taking a sensor's silence as evidence, back to its last observation. */
-    void distrustArm(int slot) {
+    public void distrustArm(int slot) {
         OldRules.distrustArm(this, slot);
     }
 
@@ -410,7 +411,7 @@ public final class ShardState {
     }
 
     /** Sets a ledger to a debt that starts now, or, if {@code afterChange} is not 0, once that has been seen. */
-    void owe(int slot, long debtMillis, long afterChange) {
+    public void owe(int slot, long debtMillis, long afterChange) {
         if (afterChange == 0) {
             table.setFullAtMillis(slot, time.getTickMs() + debtMillis);
         } else {
@@ -437,7 +438,7 @@ public final class ShardState {
     }
 
     /** The sensors as they are, for use before the next change. */
-    SensorRows rows() {
+    public SensorRows rows() {
         return new SensorRows(
                 kindSpec.getName(),
                 time.getTickMs(),

@@ -4,7 +4,7 @@ import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
 
 /** Stores what answers show of a sensor that has given a value. */
-final class ShownReadings {
+public final class ShownReadings {
     private ShownReadings() {}
 
     /**
@@ -12,7 +12,8 @@ final class ShownReadings {
      *
      * @param sentTickMillis 0 unless it may verify
      */
-    static void store(ShardState state, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
+    public static void store(
+            ShardState state, int slot, double value, long seq, long takenMillis, long sentTickMillis) {
         // A search that sees the reading must not see the "out of service" that it replaces.
         storeHeardFrom(state.table, slot);
         state.table.setReading(slot, value, seq, takenMillis, sentTickMillis);

@@ -10,6 +10,7 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.forecast.History;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.old.ReportReadings;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.ModelUpload;

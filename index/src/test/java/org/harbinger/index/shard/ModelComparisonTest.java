@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.harbinger.index.shard.old.ModelComparison;
 import org.harbinger.index.shard.wire.Compare;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;

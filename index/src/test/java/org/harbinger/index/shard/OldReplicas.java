@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.harbinger.core.arm.HeldArm;
+import org.harbinger.index.shard.old.HeldArm;
 
 /** Makes a replica look as one of an earlier release does when it is first opened. */
 public final class OldReplicas {

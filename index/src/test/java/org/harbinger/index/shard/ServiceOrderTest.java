@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.old.ReleasedReadings;
+import org.harbinger.index.shard.old.ReportReadings;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;

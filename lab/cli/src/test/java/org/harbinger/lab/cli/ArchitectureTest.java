@@ -79,21 +79,33 @@ class ArchitectureTest {
     /** {@code ShardState} only holds and copies the {@code Arms}. */
     @Test
     void theRulesOfEarlierReleasesAreEnteredOnlyByTheirDoors() {
-        String old =
-                "org\\.harbinger\\.(core\\.arm\\.\\w+|index\\.shard\\.(ArmBudgets|Arming|ArmRows|UnseenArms|RetiredArms"
-                        + "|ReportReadings|PointReadings|PointOrder|ReleasedReadings))(\\$.*)?";
-        String doors = "org\\.harbinger\\.index\\.shard\\.(OldRules|ArmLiabilities)";
+        String old = "org\\.harbinger\\.index\\.shard\\.old\\..*";
+        String doors = ".*\\.(OldRules|ArmLiabilities|Comparison|ModelComparison)";
         noClasses()
                 .that()
-                .haveNameNotMatching(old + "|" + doors)
+                .haveNameNotMatching(old)
                 .should()
                 .accessTargetWhere(describe(
                         "belongs to the old rules",
                         access -> access.getTargetOwner().getName().matches(old)
+                                && !access.getTargetOwner().getName().matches(doors)
                                 && !(access.getOriginOwner().getSimpleName().equals("ShardState")
                                         && access.getTargetOwner()
                                                 .getSimpleName()
                                                 .equals("Arms"))))
+                .check(CLASSES);
+    }
+
+    /** They are public only so that the old rules can have a package of their own. */
+    @Test
+    void onlyAShardsOwnCodeTouchesTheFieldsOfItsState() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("org.harbinger.index.shard..")
+                .should()
+                .accessFieldWhere(describe(
+                        "belongs to ShardState",
+                        access -> access.getTargetOwner().getSimpleName().equals("ShardState")))
                 .check(CLASSES);
     }
 

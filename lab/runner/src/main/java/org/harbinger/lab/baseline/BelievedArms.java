@@ -2,7 +2,7 @@ package org.harbinger.lab.baseline;
 
 import org.harbinger.api.Kind;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.ledger.SharedBudget;
+import org.harbinger.index.shard.old.SharedBudget;
 import org.harbinger.lab.evidence.RecentContacts;
 import org.harbinger.lab.harness.Surroundings;
 import org.harbinger.protocol.wire.Arm;

@@ -1,4 +1,4 @@
-package org.harbinger.core.ledger;
+package org.harbinger.index.shard.old;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Tag;
+import org.harbinger.core.ledger.Ledger;
 
 @Tag("fast")
 class SharedBudgetTest {

@@ -1,11 +1,8 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
-import org.harbinger.core.arm.Origin;
-import org.harbinger.core.arm.Terms;
-import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.ledger.Ledger;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.ArmNews;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
@@ -25,13 +22,13 @@ import org.harbinger.protocol.Radio;
  *
  * <p>Only a charge with a budget, or {@link ArmNews}, makes an {@link Origin}. Older logs have neither, and apply as they did.
  */
-final class ArmBudgets {
+public final class ArmBudgets {
     /** An unwanted arm is worth this many probes. */
     static final int MOST_TRIES = 3;
 
     private ArmBudgets() {}
 
-    static Origin origin(ShardState state, int slot) {
+    public static Origin origin(ShardState state, int slot) {
         return state.arms.origin(slot);
     }
 

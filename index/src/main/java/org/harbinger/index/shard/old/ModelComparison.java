@@ -1,4 +1,4 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.NewestObservation;
+import org.harbinger.index.shard.ShardImage;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Compare;
 import org.harbinger.index.shard.wire.HeldForecaster;
 import org.harbinger.index.shard.wire.HeldModel;
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * one that replays the log learns it again with today's. Only the second kind knows that, so it logs each of its models and then what
  * they share, and all take them. For the group's loop.
  */
-final class ModelComparison {
+public final class ModelComparison {
     private static final int ROWS = 500;
 
     /** All that replicas have learnt since the shared state was copied is lost, so an older copy is not taken. */
@@ -28,7 +31,7 @@ final class ModelComparison {
 
     /** What this replica should log next, if anything. */
     @Nullable
-    Compare next(ShardState state) {
+    public Compare next(ShardState state) {
         SensorTable table = state.table;
         if (!state.relearnt || !state.saferRules()) {
             listed = false;
@@ -59,12 +62,12 @@ final class ModelComparison {
         return compare.getModelsCount() == 0 ? null : compare.build();
     }
 
-    void apply(ShardState state, Compare compare) {
+    public void apply(ShardState state, Compare compare) {
         take(state, compare).forEach(untaken::remove);
     }
 
     /** Takes the models of the sensors that have not changed since, and gives their ids. */
-    static List<String> take(ShardState state, Compare compare) {
+    public static List<String> take(ShardState state, Compare compare) {
         List<String> taken = new ArrayList<>();
         for (HeldModel row : compare.getModelsList()) {
             int slot = state.table.slotOf(row.getId());
@@ -79,7 +82,7 @@ final class ModelComparison {
     }
 
     /** The shard with the entry's shared state, or null if it has none that still holds. */
-    static @Nullable ShardImage withForecaster(ShardState state, Compare compare) {
+    public static @Nullable ShardImage withForecaster(ShardState state, Compare compare) {
         HeldForecaster held = compare.getForecaster();
         if (!compare.hasForecaster()
                 || compare.getKindVersion() != state.kindSpec.getVersion()

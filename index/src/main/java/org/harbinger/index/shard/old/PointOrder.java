@@ -1,10 +1,12 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
-import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Misdating;
+import org.harbinger.index.shard.Observation;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.LastReport;
 

@@ -1,18 +1,24 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import static java.util.Objects.requireNonNull;
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
+import org.harbinger.index.shard.Observation;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.Pushes;
+import org.harbinger.index.shard.ReadingOrder;
 import org.harbinger.index.shard.ReadingOrder.Order;
+import org.harbinger.index.shard.Readings;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.ShownReadings;
 import org.harbinger.index.shard.wire.Close;
 
 /** As {@link Readings}, for what an armed sensor reported. Only entries from before cluster version 10 hold reports. */
-final class ReportReadings {
+public final class ReportReadings {
     private ReportReadings() {}
 
     /** Says whether it held a reading. That came because it had changed, so the forecasts are not trained on it. */
-    static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
+    public static boolean learnReport(ShardState state, int slot, Close report, long heardMillis) {
         if (state.saferRules()) {
             return state.replaced.aroundGetting(state, slot, () -> takeReport(state, slot, report, heardMillis));
         }

@@ -1,4 +1,4 @@
-package org.harbinger.core.arm;
+package org.harbinger.index.shard.old;
 
 import java.util.List;
 

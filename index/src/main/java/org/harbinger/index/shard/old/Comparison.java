@@ -1,4 +1,4 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -7,6 +7,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.harbinger.cluster.Group;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.SensorRows;
+import org.harbinger.index.shard.ShardContext;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Command;
 import org.harbinger.index.shard.wire.Compare;
 import org.harbinger.index.shard.wire.HeldReading;
@@ -22,7 +25,7 @@ import org.harbinger.index.shard.wire.Registration;
  * take the reading with the highest number, so no number goes back, and one that holds a higher still logs that. For the
  * group's loop.
  */
-final class Comparison {
+public final class Comparison {
     /** An entry a second of about 20 kB. */
     private static final int ROWS = 500;
 
@@ -39,13 +42,13 @@ final class Comparison {
     private Stage stage = Stage.CATCHING_UP;
     private boolean busy;
 
-    Comparison(ShardContext context, Group group) {
+    public Comparison(ShardContext context, Group group) {
         this.context = context;
         this.group = group;
     }
 
     /** Takes the readings that are newer, and gives the ids that must be compared again. */
-    static List<String> take(ShardState state, Compare compare) {
+    public static List<String> take(ShardState state, Compare compare) {
         SensorTable table = state.table;
         boolean sameRules = compare.getSeqFloor() == state.time.getSeqFloor()
                 && compare.getKindVersion() == state.kindSpec.getVersion();
@@ -69,21 +72,21 @@ final class Comparison {
     }
 
     /** The replica has taken a snapshot's state, which may not have been compared. */
-    void restored() {
+    public void restored() {
         stage = Stage.CATCHING_UP;
     }
 
-    void apply(ShardState state, Compare compare) {
+    public void apply(ShardState state, Compare compare) {
         unlogged.addAll(take(state, compare));
         models.apply(state, compare);
     }
 
-    boolean isOver(ShardState state) {
+    public boolean isOver(ShardState state) {
         return state.compared && unlogged.isEmpty();
     }
 
     /** Housekeeping, once a second. */
-    void tend(ShardState state) {
+    public void tend(ShardState state) {
         if (busy || state.table.slots() == 0 || !group.isSound()) {
             return;
         }

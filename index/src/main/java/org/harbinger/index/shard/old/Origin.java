@@ -1,4 +1,4 @@
-package org.harbinger.core.arm;
+package org.harbinger.index.shard.old;
 
 /**
  * Where the arm that a sensor may hold came from. A device keeps one arm for each gateway, so only that gateway can replace

@@ -1,4 +1,4 @@
-package org.harbinger.core.arm;
+package org.harbinger.index.shard.old;
 
 /** The values from one edge up to, but not at, the next. */
 record Band(double low, double high) {}

@@ -1,12 +1,11 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.harbinger.core.arm.Arms;
-import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.core.ledger.Ledger;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.GatewayConditions;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.ArmTerms;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Crossing;

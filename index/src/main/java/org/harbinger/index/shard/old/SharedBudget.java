@@ -1,4 +1,6 @@
-package org.harbinger.core.ledger;
+package org.harbinger.index.shard.old;
+
+import org.harbinger.core.ledger.Ledger;
 
 /**
  * How a budget of n contacts an hour is split while its sensor may hold an arm. Half goes to reads, which the {@link

@@ -1,4 +1,4 @@
-package org.harbinger.core.arm;
+package org.harbinger.index.shard.old;
 
 /** How a sensor allows for an arm that was sent in a history which the cluster has lost. It is stored by ordinal. */
 public enum UnseenArm {

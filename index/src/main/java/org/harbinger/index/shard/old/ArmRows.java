@@ -1,10 +1,5 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
-import org.harbinger.core.arm.Arms;
-import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.arm.Origin;
-import org.harbinger.core.arm.Terms;
-import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.ArmTerms;
@@ -13,7 +8,7 @@ import org.harbinger.index.shard.wire.Reporting;
 import org.harbinger.index.shard.wire.StoredArm;
 
 /** Turns arms into what the log and the snapshots store, and back. */
-final class ArmRows {
+public final class ArmRows {
     private static final int FLAGS = SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
     private static final HeldArm.State[] STATES = HeldArm.State.values();
     private static final UnseenArm[] UNSEEN = UnseenArm.values();
@@ -107,7 +102,7 @@ final class ArmRows {
     }
 
     /** Whether a sensor is known to have been sent an arm, and has not confirmed its end. */
-    static boolean showsAnArm(Carried sensor) {
+    public static boolean showsAnArm(Carried sensor) {
         Reporting row = sensor.getReporting();
         return row.getMayHoldArm()
                 && (origin(row).showsAnArm()

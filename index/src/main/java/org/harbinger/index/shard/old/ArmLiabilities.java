@@ -1,14 +1,13 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import java.util.HexFormat;
 import org.harbinger.api.Liabilities;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.Origin;
-import org.harbinger.core.arm.Terms;
-import org.harbinger.core.arm.UnseenArm;
 import org.harbinger.core.ledger.Ledger;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.ReadCaps;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.ArmOrigin;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;

@@ -1,4 +1,4 @@
-package org.harbinger.core.arm;
+package org.harbinger.index.shard.old;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,10 +1,10 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import java.util.Map;
-import org.harbinger.core.arm.Arms;
-import org.harbinger.core.arm.HeldArm;
-import org.harbinger.core.arm.Terms;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.Accounts;
+import org.harbinger.index.shard.Pushes;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Contacts;
@@ -29,27 +29,27 @@ public final class OldRules {
 
     // Changes of version, and stored rows.
 
-    static void allowForEarlierLosses(ShardState state) {
+    public static void allowForEarlierLosses(ShardState state) {
         UnseenArms.assumeForEarlierLosses(state);
     }
 
-    static void retireArms(ShardState state) {
+    public static void retireArms(ShardState state) {
         RetiredArms.retire(state);
     }
 
-    static Registration withoutArms(Registration row) {
+    public static Registration withoutArms(Registration row) {
         return RetiredArms.converted(row);
     }
 
-    static Registration registrationOf(StoredSensor row) {
+    public static Registration registrationOf(StoredSensor row) {
         return ReleasedReadings.registrationOf(row);
     }
 
-    static void loadArms(ShardState state, int slot, Carried carried) {
+    public static void loadArms(ShardState state, int slot, Carried carried) {
         ArmRows.write(carried.getReporting(), state.table, state.arms, slot);
     }
 
-    static void saveArms(SensorTable table, Arms arms, int slot, Carried.Builder carried) {
+    public static void saveArms(SensorTable table, Arms arms, int slot, Carried.Builder carried) {
         if (ArmRows.hasAnythingToStore(table, arms, slot)) {
             carried.setReporting(ArmRows.read(table, arms, slot));
         }
@@ -57,7 +57,7 @@ public final class OldRules {
 
     // Readings before cluster version 9.
 
-    static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
+    public static void learnAnswer(ShardState state, int slot, Close close, OpenCharge charge) {
         if (close.getRules() > ReleasedReadings.LAST_RULES) {
             PointReadings.learnAnswer(state, slot, close, charge);
         } else {
@@ -66,26 +66,26 @@ public final class OldRules {
         }
     }
 
-    static boolean takePush(ShardState state, int slot, Push push, double value, long nowMillis) {
+    public static boolean takePush(ShardState state, int slot, Push push, double value, long nowMillis) {
         return PointReadings.takePush(state, slot, push, value, nowMillis);
     }
 
-    static boolean contradicts(ShardState state, int slot, Push push, double value) {
+    public static boolean contradicts(ShardState state, int slot, Push push, double value) {
         return PointReadings.contradicts(state, slot, push, value);
     }
 
     // Arms and contacts.
 
-    static int readsPerHour(ShardState state, int slot) {
+    public static int readsPerHour(ShardState state, int slot) {
         return ArmBudgets.readsPerHour(state, slot);
     }
 
-    static boolean allows(ShardState state, int slot, OpenCharge charge) {
+    public static boolean allows(ShardState state, int slot, OpenCharge charge) {
         return ArmBudgets.allows(state, slot, charge);
     }
 
     /** Notes the arm of a charge that opens, and gives how many numbers it leaves for the reports of the last. */
-    static int open(ShardState state, int slot, OpenCharge charge) {
+    public static int open(ShardState state, int slot, OpenCharge charge) {
         int skipped = reservedNumbers(state, slot);
         if (charge.getArm().getEdgesCount() > 0) {
             state.table.setFlag(slot, SensorTable.REPORTING, true);
@@ -94,7 +94,7 @@ public final class OldRules {
     }
 
     /** Call it once the ledger has paid for the probe. */
-    static void settleArm(ShardState state, int slot, Close close, OpenCharge charge) {
+    public static void settleArm(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.hasArms() && close.getEnding() != Ending.ENDING_NOT_SENT) {
             ArmBudgets.closed(state, slot, close, charge);
         } else if (state.hasArms() && close.getUnknownSensor()) {
@@ -103,13 +103,13 @@ public final class OldRules {
     }
 
     /** Call it once any reading has been learnt. */
-    static void noteArm(ShardState state, int slot, Close close, OpenCharge charge) {
+    public static void noteArm(ShardState state, int slot, Close close, OpenCharge charge) {
         if (state.hasArms()) {
             Arming.probed(state, slot, close, charge);
         }
     }
 
-    static void takeReports(ShardState state, Contacts entry, Accounts.Listener listener) {
+    public static void takeReports(ShardState state, Contacts entry, Accounts.Listener listener) {
         for (Crossing crossing : entry.getCrossingsList()) {
             if (Arming.cross(state, crossing) == Arming.Fate.TAKEN) {
                 listener.reported(crossing);
@@ -117,11 +117,11 @@ public final class OldRules {
         }
     }
 
-    static void takeNewsOfArms(ShardState state, Contacts entry) {
+    public static void takeNewsOfArms(ShardState state, Contacts entry) {
         entry.getArmsList().forEach(news -> ArmBudgets.follow(state, news));
     }
 
-    static void followGateway(ShardState state, int slot, @Nullable GatewayNews old, GatewayNews news) {
+    public static void followGateway(ShardState state, int slot, @Nullable GatewayNews old, GatewayNews news) {
         Arming.follow(state, slot, old, news);
     }
 
@@ -133,12 +133,12 @@ public final class OldRules {
     // Arms and readings.
 
     /** How many numbers after the last charge's are left for reports. */
-    static int reservedNumbers(ShardState state, int slot) {
+    public static int reservedNumbers(ShardState state, int slot) {
         return state.table.has(slot, SensorTable.REPORTING) ? Terms.MOST_REPORTS : 0;
     }
 
     /** Whether a report is expected, whose number is still higher than any that has been shown. */
-    static boolean mayReport(ShardState state, int slot) {
+    public static boolean mayReport(ShardState state, int slot) {
         HeldArm arm = state.arms.get(slot);
         return arm != null
                 && arm.state() == HeldArm.State.LIVE
@@ -146,54 +146,54 @@ public final class OldRules {
                 && !Pushes.hasPassedCharge(state, slot);
     }
 
-    static boolean hasTakenAnArm(ShardState state, int slot) {
+    public static boolean hasTakenAnArm(ShardState state, int slot) {
         return state.arms.get(slot) != null;
     }
 
     /** Silence has chosen the value of a sensor that was free to report. A read of a muted one is a fair sample. */
-    static boolean hasChosenSample(ShardState state, int slot, long takenMillis) {
+    public static boolean hasChosenSample(ShardState state, int slot, long takenMillis) {
         HeldArm arm = state.arms.get(slot);
         return arm != null && arm.wasWatched() && !(state.saferRules() && arm.isMuted(takenMillis));
     }
 
     /** {@link Long#MIN_VALUE} unless the last that its arm knows of the sensor is a report. */
-    static long lastReportMillis(ShardState state, int slot) {
+    public static long lastReportMillis(ShardState state, int slot) {
         HeldArm arm = state.arms.get(slot);
         return arm != null && arm.byReport() ? arm.wordMillis() : Long.MIN_VALUE;
     }
 
-    static void distrustArm(ShardState state, int slot) {
+    public static void distrustArm(ShardState state, int slot) {
         HeldArm arm = state.arms.get(slot);
         state.arms.set(slot, arm == null ? null : arm.ended(arm.wordMillis()));
     }
 
-    static void forgetArm(ShardState state, int slot) {
+    public static void forgetArm(ShardState state, int slot) {
         state.arms.set(slot, null);
     }
 
     // Arms and changes of the registry, restores and recoveries.
 
-    static void forgetEndedArm(ShardState state, int slot) {
+    public static void forgetEndedArm(ShardState state, int slot) {
         ArmBudgets.forgetEndedArm(state, slot);
     }
 
-    static void inherit(ShardState state, int slot, Carried owed, long change) {
+    public static void inherit(ShardState state, int slot, Carried owed, long change) {
         ArmLiabilities.inherit(state, slot, owed, change);
     }
 
     /** Takes the sensor to be armed, and gives the debt to assume for it. Only before cluster version 10. */
-    static long loseLedger(ShardState state, int slot) {
+    public static long loseLedger(ShardState state, int slot) {
         SensorTable table = state.table;
         table.setFlag(slot, SensorTable.REPORTING, true);
         forgetArm(state, slot);
         return ArmLiabilities.debtMillis(table.readsPerHour(slot), table.has(slot, SensorTable.REPORTS));
     }
 
-    static void loseEntries(ShardState state, int slot) {
+    public static void loseEntries(ShardState state, int slot) {
         UnseenArms.assume(state, slot);
     }
 
-    static void followAnotherCluster(ShardState state, int slot) {
+    public static void followAnotherCluster(ShardState state, int slot) {
         UnseenArms.assumeOnce(state, slot);
     }
 }

@@ -1,11 +1,9 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import java.util.stream.IntStream;
 import org.harbinger.api.Sensor;
-import org.harbinger.core.arm.Origin;
-import org.harbinger.core.arm.UnseenArm;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Reporting;
 
@@ -13,9 +11,9 @@ import org.harbinger.index.shard.wire.Reporting;
  * Allows for one arm that any gateway may have sent in a history which this cluster lacks: the entries that a forced recovery lost,
  * or the life of another cluster. Nothing can find or cancel such an arm, so its last report is kept back from the reads for good.
  */
-final class UnseenArms {
+public final class UnseenArms {
     /** What a registration owes if part of its sensor's history may be lost. */
-    static final Carried OWED = Carried.newBuilder()
+    public static final Carried OWED = Carried.newBuilder()
             .setReporting(Reporting.newBuilder().setUnseenArm(UnseenArm.POSSIBLE.ordinal()))
             .build();
 

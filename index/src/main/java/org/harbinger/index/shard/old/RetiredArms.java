@@ -1,11 +1,10 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
-import org.harbinger.core.arm.Arms;
-import org.harbinger.core.arm.Origin;
-import org.harbinger.core.arm.Terms;
-import org.harbinger.core.arm.UnseenArm;
-import org.harbinger.core.ledger.SharedBudget;
 import org.harbinger.core.table.SensorTable;
+import org.harbinger.index.shard.LostLedgers;
+import org.harbinger.index.shard.ReadCaps;
+import org.harbinger.index.shard.SensorRows;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Carried;
 import org.harbinger.index.shard.wire.Registration;
 import org.harbinger.index.shard.wire.Reporting;
@@ -15,13 +14,13 @@ import org.harbinger.protocol.Radio;
  * Turns all that releases up to 0.4.0 recorded of a sensor's arms into its {@linkplain ReadCaps read cap}, which is the rate of
  * reads that 0.4.0 allowed it. A shard does so at its first entry of cluster version 10, and for every older row that arrives later.
  */
-final class RetiredArms {
+public final class RetiredArms {
     private static final int FLAGS =
             SensorTable.REPORTS | SensorTable.REPORTING | SensorTable.UNARMABLE | SensorTable.OFFENDER;
 
     private RetiredArms() {}
 
-    static void retire(ShardState state) {
+    public static void retire(ShardState state) {
         SensorTable table = state.table;
         SensorRows rows = state.rows();
         for (int slot = 0; slot < table.slots(); slot++) {
@@ -46,7 +45,7 @@ final class RetiredArms {
     }
 
     /** The same row with no word of arms. One that has none is returned as it is. */
-    static Registration converted(Registration row) {
+    public static Registration converted(Registration row) {
         if (!row.getReports()
                 && !row.getCarried().hasReporting()
                 && !row.getOwed().hasReporting()) {

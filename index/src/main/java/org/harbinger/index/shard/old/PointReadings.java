@@ -1,4 +1,4 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import static org.harbinger.index.shard.Observation.SLOWEST_RADIO_MILLIS;
 
@@ -6,7 +6,12 @@ import org.harbinger.core.forecast.Forecaster;
 import org.harbinger.core.plan.Planner;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Observation;
 import org.harbinger.index.shard.Observation.Source;
+import org.harbinger.index.shard.Pushes;
+import org.harbinger.index.shard.Readings;
+import org.harbinger.index.shard.ShardState;
+import org.harbinger.index.shard.ShownReadings;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;

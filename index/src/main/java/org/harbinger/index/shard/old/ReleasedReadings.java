@@ -1,13 +1,16 @@
-package org.harbinger.index.shard;
+package org.harbinger.index.shard.old;
 
 import org.harbinger.api.Family;
 import org.harbinger.api.Kind;
 import org.harbinger.api.Precision;
-import org.harbinger.core.arm.HeldArm;
 import org.harbinger.core.forecast.LearningRules;
 import org.harbinger.core.search.EvidenceAge;
 import org.harbinger.core.table.SensorTable;
 import org.harbinger.core.table.TimeInterval;
+import org.harbinger.index.shard.Contents;
+import org.harbinger.index.shard.Misdating;
+import org.harbinger.index.shard.SensorRows;
+import org.harbinger.index.shard.ShardState;
 import org.harbinger.index.shard.wire.Close;
 import org.harbinger.index.shard.wire.Ending;
 import org.harbinger.index.shard.wire.OpenCharge;
@@ -21,9 +24,9 @@ import org.harbinger.index.shard.wire.StoredSensor;
  * <p>Those releases kept one number for the time of an "out of service", which they called a word. A word of unknown age had that
  * of its arrival, less ten years. This class goes on reckoning with that number, and stores the interval that it stands for.
  */
-final class ReleasedReadings {
+public final class ReleasedReadings {
     /** The last rules that this class applies. */
-    static final int LAST_RULES = 5;
+    public static final int LAST_RULES = 5;
 
     /** 1 January 2025. No release ran before 2026, or gave a date to a word that was over a year old. */
     private static final long EARLIEST_DATED_WORD_MILLIS = 1_735_689_600_000L;
